@@ -45,6 +45,14 @@ public record Schedule(
   /** The heartbeat interval of a region, and of a site that expects an opening. */
   public static final Duration STANDBY_HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
 
+  /**
+   * The heartbeat interval of a region in a collecting round, which renews its lease for grants.
+   */
+  public static final Duration LEASE_HEARTBEAT_INTERVAL = Duration.ofMillis(250);
+
+  /** After this many wasted rounds in a row, a site or a region must pass a trial upload. */
+  public static final int MAX_WASTED_RELEASES = 2;
+
   /** One heartbeat interval, an outage of 2 s, and 1 s to reconnect. */
   private static final Duration MIN_DERIVED_SITE_TIMEOUT = Duration.ofMillis(3250);
 
@@ -76,5 +84,11 @@ public record Schedule(
 
   public Duration getMaxCheckInWindow() {
     return checkInWindow == null ? MAX_DERIVED_CHECK_IN_WINDOW : checkInWindow;
+  }
+
+  /** Returns the delay after a failed trial upload, which lets a repair count within two rounds. */
+  public Duration getTrialInterval() {
+    return Comparators.min(
+        Comparators.max(period.dividedBy(2), Duration.ofSeconds(1)), Duration.ofMinutes(1));
   }
 }

@@ -111,7 +111,9 @@ public final class AggregatorNode implements AutoCloseable {
     ChildMonitor children = new ChildMonitor(replica);
     RunningSum sum = new RunningSum(replica);
     TierRole role =
-        replica.tier == Tier.NATIONAL ? new NationalRole(replica) : new RegionalRole(replica, sum);
+        replica.tier == Tier.NATIONAL
+            ? new NationalRole(replica)
+            : new RegionalRole(replica, sum, children);
     closers.push(role::close);
     RosterUpdates rosters = new RosterUpdates(replica, role);
     closers.push(rosters::close);

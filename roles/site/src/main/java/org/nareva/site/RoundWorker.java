@@ -111,7 +111,8 @@ final class RoundWorker implements Runnable {
       site.storageMonitor().probeStorage(); // A repaired site joins this round.
     }
     SpendRecovery.reconcileLedger(site, round);
-    site.updateCheckIn();
+site.trialUpload().startIfPending(site);
+site.updateCheckIn();
     while (true) {
       checkInterrupt();
       RoundView view = site.subscription().getView();
@@ -133,10 +134,8 @@ final class RoundWorker implements Runnable {
         }
         case SiteAction.Draw draw -> {
           try {
-            drawRelease(draw);
-          } finally {
-            site.storageMonitor().suspendProbes(Duration.ZERO);
-          }
+            drawRelease(draw); } finally { site.storageMonitor().suspendProbes(Duration.ZERO); }
+if (outcomeReported) { return; }
         }
         case SiteAction.Deliver deliver -> deliverRelease(deliver.entry());
         case SiteAction.Decline decline -> throw new RefusedException(decline.refusal());
@@ -187,16 +186,20 @@ final class RoundWorker implements Runnable {
     Optional<FileStamp> recordsStamp = site.getRecordsStamp();
     var schedule = ReleaseSchedule.create(site.training().getDuration(), settings.dimension());
     var release = new ScheduledRelease(site, draw, schedule);
-    try {
-      Signed header = release.buildPayload();
-      if (site.getRecordsState() != RecordsState.CURRENT
-          || !site.getRecordsStamp().equals(recordsStamp)) {
-        throw new RefusedException(
-            Reason.RECORDS_UNAVAILABLE, "the site's records changed during its training");
+    try (release) { Signed header = release.buildPayload();
+      PlatformTask.run(() -> site.outbox().syncPayload(round));
+      if (!awaitPermission(release, recordsStamp)) {
+        return;
       }
-      recordRelease(header, release.getOutcome(), ReleaseTerms.create(site.config(), draw.spec()));
+recordRelease(header, release.getOutcome(), ReleaseTerms.create(site.config(), draw.spec()));
     } catch (IOException | RuntimeException failure) {
       release.awaitEnd();
+      if (failure instanceof RefusedException refusal && refusal.getReason() == Reason.CONFLICTING_HEADER) {
+        // Another copy of this site has paid under the round's only grant.
+        outcomeReported = true;
+        site.standby().disconnectSite(site, round);
+        return;
+      }
       throw failure;
     } finally {
       if (release.getOutcome() == TrainingOutcome.LATE && !payloadVerified) {
@@ -216,14 +219,26 @@ final class RoundWorker implements Runnable {
     site.subscription().updateReport(report -> report.setBudget(budget));
   }
 
-  private void recordRelease(Signed header, TrainingOutcome outcome, ReleaseTerms terms)
-      throws IOException, InterruptedException {
-    PlatformTask.run(() -> site.outbox().syncPayload(round));
-    checkInterrupt();
-    if (isRoundClosed()) {
-      return;
+  /** Returns true once the site has a valid grant and may still pay, or false if the round closed. */
+  private boolean awaitPermission(ScheduledRelease release, Optional<FileStamp> recordsStamp) throws InterruptedException {
+    while (true) {
+      checkInterrupt();
+      if (isRoundClosed()) {
+        return false;
+      }
+      requireUnchangedConditions(recordsStamp);
+      if (release.hasGrant()) {
+        return true;
+      }
+      release.awaitGrant();
     }
-    if (!site.policyMonitor().isPolicyPermitted()) {
+  }
+
+  private void requireUnchangedConditions(Optional<FileStamp> recordsStamp) {
+    if (site.getRecordsState() != RecordsState.CURRENT || !site.getRecordsStamp().equals(recordsStamp)) {
+      throw new RefusedException(Reason.RECORDS_UNAVAILABLE, "the site's records changed during its training");
+    }
+if (!site.policyMonitor().isPolicyPermitted()) {
       throw new RefusedException(SiteStateMachine.POLICY_OUTDATED_REFUSAL);
     }
     if (!site.config().getSelf().equals(self)) {
@@ -232,8 +247,9 @@ final class RoundWorker implements Runnable {
     }
     if (!site.isLedgerReconciled()) {
       throw new RefusedException(
-          Reason.SPEND_IN_DOUBT, "the aggregators have lost rounds that the ledger may lack");
-    }
+          Reason.SPEND_IN_DOUBT, "the aggregators have lost rounds that the ledger may lack"); } }
+
+  private void recordRelease(Signed header, TrainingOutcome outcome, ReleaseTerms terms) throws IOException, InterruptedException {
     PlatformTask.run(
         () -> site.ledger().recordRelease(header, stateMachine.getCap(), outcome, terms));
     site.unpaidTrainingLimit().recordPayment();

@@ -1,5 +1,7 @@
 package org.nareva.site;
 
+import org.nareva.protocol.v1.GrantRequest;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -28,7 +30,7 @@ import org.nareva.tensors.FloatTensors;
  * include the trainer's. The wait for the schedule's end hides what varies in building itself. That
  * does not hold for a site that had to wait for a shared core.
  */
-final class ScheduledRelease {
+final class ScheduledRelease implements AutoCloseable {
   private final SiteContext site;
   private final SiteAction.Draw draw;
   private final ReleaseSchedule schedule;
@@ -36,6 +38,7 @@ final class ScheduledRelease {
   private boolean started;
   private boolean hasUnfinishedOverrun;
   private long startNanos;
+private @Nullable PendingGrant grant;
   private TrainingOutcome outcome = TrainingOutcome.SUCCEEDED;
 
   /** The part of a sum over patients that is added after the noise. */
@@ -59,6 +62,8 @@ final class ScheduledRelease {
       site.storageMonitor().suspendProbes(schedule.duration());
       started = true;
       startNanos = System.nanoTime() - coreWaitNanos;
+      var request = GrantRequest.newBuilder().setRound(round).setProcessId(site.standby().processId).setTotalSpent(draw.totalSpent());
+      grant = new PendingGrant(site.upstream(), request.build(), getTimeUntil(schedule.getGrantTime()));
       try {
         site.listener().accept(trainModel(model, workspace));
         site.workspaces().awaitContention(getTimeUntil(schedule.buildStart()));
@@ -98,6 +103,33 @@ final class ScheduledRelease {
   /** Returns whether a sum over patients was interrupted after the end of the duration. */
   boolean hasUnfinishedOverrun() {
     return hasUnfinishedOverrun;
+  }
+
+  /** Returns whether the site may pay now. */
+  boolean hasGrant() {
+    return grant != null && grant.isValid();
+  }
+
+  /**
+   * Returns once the site may pay, and at least once a second. Before the end of the schedule it
+   * sends nothing, which would reveal when the payload was complete.
+   */
+  void awaitGrant() throws InterruptedException {
+    PendingGrant pending = Objects.requireNonNull(grant);
+    pending.awaitAnswer(getTimeUntil(schedule.duration()));
+    if (!pending.isValid()) {
+      awaitEnd();
+      site.subscription().updateReport(report -> report.setBuiltRound(round));
+      pending.renewIfExpired();
+      pending.awaitAnswer(Duration.ofSeconds(1));
+    }
+  }
+
+  @Override
+  public void close() {
+    if (grant != null) {
+      grant.close();
+    }
   }
 
   /** Returns once the site may send the release or a decline. */

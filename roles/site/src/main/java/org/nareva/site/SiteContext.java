@@ -41,7 +41,7 @@ record SiteContext(
     Training training,
     TrainerRetrial retrial,
     WorkspacePool workspaces,
-    Standby standby,
+    Standby standby, TrialUpload trialUpload,
     Optional<RecordsMonitor> recordsMonitor,
     UnpaidTrainingLimit unpaidTrainingLimit,
     Upstream upstream,
@@ -108,8 +108,8 @@ record SiteContext(
       return Readiness.STORAGE_UNAVAILABLE;
     }
     if (retrial.findRunningThread().isPresent()) {
-      return Readiness.TRAINER_FAILED;
-    }
+      return Readiness.TRAINER_FAILED; }
+if (trialUpload.isPending(ledger.getLastKnownState())) { return Readiness.TRIAL_UPLOAD_PENDING; }
     Settings settings = config.getRoster().getSettings();
     return ReleaseSchedule.create(training.getDuration(), settings.dimension())
             .fitsRound(Duration.ZERO, settings.schedule().deadline())

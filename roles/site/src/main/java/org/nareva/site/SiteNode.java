@@ -134,7 +134,7 @@ public final class SiteNode implements AutoCloseable {
               training,
               new TrainerRetrial(config, training),
               process.getWorkspaces(),
-              new Standby(),
+              new Standby(), new TrialUpload(),
               recordsMonitor,
               new UnpaidTrainingLimit(
                   () -> config.getRoster().getSettings().schedule().period(), System.nanoTime()),
@@ -254,6 +254,7 @@ public final class SiteNode implements AutoCloseable {
   public void close() {
     stopThread(supervisorThread);
     stopThread(storageThread);
+site.trialUpload().findRunningThread().ifPresent(SiteNode::stopThread);
     site.standby().findRunningThread().ifPresent(SiteNode::stopThread);
     site.subscription().close();
     monitorThread.ifPresent(SiteNode::stopThread);
@@ -293,7 +294,8 @@ public final class SiteNode implements AutoCloseable {
     do {
       try {
         SpendRecovery.reconcileLedger(site, closedRound);
-        site.updateCheckIn();
+site.trialUpload().startIfPending(site);
+site.updateCheckIn();
       } catch (IOException | RuntimeException _) {
         // The next round's worker reports the failure.
         SiteContext.withdrawCheckIn(site.subscription());

@@ -1,5 +1,7 @@
 package org.nareva.site;
 
+import org.nareva.config.Schedule;
+
 import com.google.protobuf.ByteString;
 import java.util.Locale;
 import org.nareva.config.Roster;
@@ -75,6 +77,11 @@ public final class SiteStateMachine {
     return view.getRound() > round
         || (view.getRound() == round
             && (view.getPhaseValue() > Phase.PHASE_COLLECTING_VALUE || view.hasRefusal()));
+  }
+
+  /** {@code passedRound} is the round of the last release that a passed trial upload followed. */
+  public static boolean needsTrialUpload(LedgerState ledger, long passedRound) {
+    return ledger.undeliveredCount() >= Schedule.MAX_WASTED_RELEASES && ledger.getLastRound() > passedRound;
   }
 
   /** Returns whether the site would draw a release for a valid spec of the progress's round. */
@@ -217,7 +224,8 @@ public final class SiteStateMachine {
           throw new RefusedException(
               Reason.REASON_UNSPECIFIED,
               "the site's trainer has not passed a trial since it failed");
-      case STORAGE_UNAVAILABLE ->
+      case TRIAL_UPLOAD_PENDING -> throw new RefusedException(Reason.TRIAL_UPLOAD_PENDING, "the last %d paid releases got no receipt, and no trial upload has passed since".formatted(ledger.undeliveredCount()));
+case STORAGE_UNAVAILABLE ->
           throw new RefusedException(
               Reason.STORAGE_FAILURE, "the site's data directory is full or not writable");
       case POLICY_OUTDATED -> throw new RefusedException(POLICY_OUTDATED_REFUSAL);

@@ -1,5 +1,7 @@
 package org.nareva.site;
 
+import java.security.SecureRandom;
+
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +17,10 @@ final class Standby {
   private static final Logger LOGGER = LoggerFactory.getLogger(Standby.class);
   private static final int MAX_INTERVAL_ROUNDS = 1024;
 
-  /** Doubles with each disconnection, since a reconnection beside a live copy can waste a round. */
+  /** Identifies this copy of the site in its requests for grants. It is never 0. */
+final long processId = new SecureRandom().nextLong() | 1;
+
+/** Doubles with each disconnection, since a reconnection beside a live copy can waste a round. */
   private int intervalRounds = 1;
 
   private long lastForeignRound;

@@ -1,5 +1,8 @@
 package org.nareva.site;
 
+import org.nareva.protocol.v1.GrantRequest;
+import org.nareva.protocol.v1.Refusal;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,15 +36,22 @@ final class FakeRegion implements Upstream {
   /** The points at which a call can be made to block. */
   enum Stall {
     NONE,
-    MID_DOWNLOAD,
+    MID_DOWNLOAD, BEFORE_GRANT,
     MID_UPLOAD,
     BEFORE_RECEIPT
   }
 
-  final List<ChildReport> reports = new CopyOnWriteArrayList<>();
+  static final Duration GRANT_VALIDITY = Duration.ofMillis(1800);
+
+final List<ChildReport> reports = new CopyOnWriteArrayList<>();
   final List<Long> downloadOffsets = new ArrayList<>();
   final Map<Long, Signed> reservations = new HashMap<>();
   final Map<Long, ByteString> uploads = new HashMap<>();
+  final List<Long> grantRequestNanos = new CopyOnWriteArrayList<>();
+  final List<Long> trialSizes = new CopyOnWriteArrayList<>();
+  volatile Duration grantValidity = GRANT_VALIDITY;
+  volatile Refusal grantRefusal;
+  volatile boolean passesTrials = true;
   long uploadedByteCount;
 
   private RoundView view = RoundView.getDefaultInstance();
@@ -133,7 +143,31 @@ final class FakeRegion implements Upstream {
   }
 
   @Override
-  public synchronized Receipt deliver(Offer offer, Path payload)
+  public synchronized long requestGrant(GrantRequest request) throws InterruptedException {
+    grantRequestNanos.add(System.nanoTime());
+    notifyAll();
+    blockAt(Stall.BEFORE_GRANT);
+    if (grantRefusal != null) {
+      throw new RefusedException(grantRefusal);
+    }
+    return System.nanoTime() + grantValidity.toNanos();
+  }
+
+  synchronized void awaitGrantRequests(int expectedCount) throws InterruptedException {
+    waitUntil(() -> grantRequestNanos.size() >= expectedCount);
+  }
+
+  synchronized void awaitBuiltRound(long round) throws InterruptedException {
+    waitUntil(() -> !reports.isEmpty() && reports.getLast().getBuiltRound() == round);
+  }
+
+  @Override
+  public boolean uploadTrial(long size, Duration timeout) {
+    trialSizes.add(size);
+    return passesTrials;
+  }
+
+  @Override public synchronized Receipt deliver(Offer offer, Path payload)
       throws IOException, InterruptedException {
     long round = offer.getRound();
     reserveHeader(round, offer.getHeaders(0));

@@ -146,24 +146,7 @@ class ReleaseTimingTest {
     assertThat(site.readLedger()).isEmpty();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a site checks the round's age only before it trains",
-      withExceptions = MultipleFailuresError.class)
-  void paysNothingIfItLearnsDuringTrainingThatTheSpecWasLate() throws Exception {
-    site.trainer =
-        (model, _) -> {
-          site.region.increaseAge(Duration.ofHours(1));
-          return new float[model.length];
-        };
-    site.startSite();
 
-    site.publishView(1, Phase.PHASE_COLLECTING);
-    site.awaitOutcome();
-
-    var entries = site.readLedger();
-    assertSoftly(softly -> softly.assertThat(entries).isEmpty());
-  }
 
   @ParameterizedTest
   @CsvSource({"24, 4000, true", "24, 4001, false", "16, 12000, true", "16, 17000, false"})

@@ -281,31 +281,7 @@ class SiteRoundTest {
     assertSoftly(softly -> softly.assertThat(entries).isEmpty());
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a site pays before it reserves its header, which is the first sign of a copy",
-      withExceptions = MultipleFailuresError.class)
-  void onlyOneOfTwoCopiesPaysForTheirFirstRound() throws Exception {
-    site.completeRound(1);
-    site.stopSite();
-    Header first = site.readLedger().getFirst().getHeader();
-    site.trainer =
-        (model, _) -> {
-          region.reservations.put(
-              2L,
-              SiteHeader.sign(
-                  site.federation.site.getIdentity(),
-                  first.toBuilder().setRound(2).setTotalSpent(2 * first.getCost()).build()));
-          return new float[model.length];
-        };
-    site.publishView(2, Phase.PHASE_COLLECTING);
-    site.startSite();
 
-    assertThat(region.awaitDecline(2)).isEqualTo(Reason.CONFLICTING_HEADER);
-
-    List<LedgerEntry> entries = site.readLedger();
-    assertSoftly(softly -> softly.assertThat(entries).hasSize(1));
-  }
 
   @Test
   @ExpectedToFail(

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -35,10 +36,13 @@ import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainRequest;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.DownloadRequest;
+import org.nareva.protocol.v1.Grant;
+import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.HeaderBatch;
 import org.nareva.protocol.v1.HeaderBatchReply;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.PublishRequest;
+import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.ShareBatch;
@@ -53,12 +57,16 @@ import org.nareva.protocol.v1.VersionRequest;
 import org.nareva.transport.Channels;
 import org.nareva.transport.Forwarding;
 import org.nareva.transport.MemberChannel;
+import org.nareva.transport.Refusals;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The gRPC client of one aggregator group. After {@link #close}, or once it {@link #isObsolete},
  * calls fail with {@link UnavailableException}.
  */
 public final class GroupClient implements Upstream {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupClient.class);
   private static final Duration UNARY_TIMEOUT = Duration.ofSeconds(20);
 
   /** A child that returns from an outage is heard within this time. */
@@ -151,6 +159,50 @@ public final class GroupClient implements Upstream {
   /** Returns once the national leader has offered {@code batch} to the key holders. */
   public void forwardShares(ShareBatch batch) throws InterruptedException {
     callLeader(AggregatorGrpc.getForwardSharesMethod(), batch, Operation.NO_TIMEOUT);
+  }
+
+  @Override
+  public long requestGrant(GrantRequest request) throws InterruptedException {
+    return createOperation("RequestGrant", Operation.NO_TIMEOUT)
+        .callLeader(
+            target -> {
+              long sentAtNanos = System.nanoTime();
+              Grant grant =
+                  ReplicaCall.callUnary(
+                      target, AggregatorGrpc.getRequestGrantMethod(), request, UNARY_TIMEOUT);
+              return sentAtNanos
+                  + TimeUnit.MILLISECONDS.toNanos(
+                      Math.clamp(grant.getValidityMillis(), 0, UNARY_TIMEOUT.toMillis()));
+            });
+  }
+
+  @Override
+  public boolean uploadTrial(long size, Duration timeout) throws InterruptedException {
+    Operation operation = createOperation("UploadTrial", timeout);
+    try {
+      return operation.callLeader(
+          target -> {
+            try {
+              Transfers.uploadTrial(target, size, operation.limitTimeout(timeout));
+              return true;
+            } catch (StatusException failure) {
+              if (Refusals.find(failure)
+                  .filter(refusal -> refusal.getReason() != Reason.NOT_LEADER)
+                  .isEmpty()) {
+                throw failure;
+              }
+              // A retry would send the whole content again at once.
+              throw new UnavailableException(String.valueOf(failure.getMessage()), failure);
+            }
+          });
+    } catch (UnavailableException | RefusedException failure) {
+      LOGGER.warn(
+          "{} does not check in until a trial upload of {} bytes passes: {}",
+          selfId,
+          size,
+          failure.getMessage());
+      return false;
+    }
   }
 
   @Override

@@ -2,9 +2,11 @@ package org.nareva.client;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.nareva.config.NodeConfig;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.SpendRecord;
@@ -34,6 +36,16 @@ public final class RegionClient implements Upstream {
   @Override
   public SpendRecord getSpend() throws InterruptedException {
     return getClient().getSpend();
+  }
+
+  @Override
+  public long requestGrant(GrantRequest request) throws InterruptedException {
+    return getClient().requestGrant(request);
+  }
+
+  @Override
+  public boolean uploadTrial(long size, Duration timeout) throws InterruptedException {
+    return getClient().uploadTrial(size, timeout);
   }
 
   @Override

@@ -16,6 +16,7 @@ import org.nareva.config.Schedule;
 import org.nareva.protocol.SoftwareVersion;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.RoundDirective;
 import org.nareva.protocol.v1.RoundView;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,7 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
 
   private RoundView view = RoundView.getDefaultInstance();
   private @Nullable RoundView firstView;
+  private RoundDirective directive = RoundDirective.getDefaultInstance();
   private long openedAtNanos;
   private long answeredAtNanos;
   private ChildReport report = ChildReport.getDefaultInstance();
@@ -65,8 +67,6 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
             .compare(view.getPhaseValue(), previous.getPhaseValue())
             .compareFalseFirst(view.hasRefusal(), previous.hasRefusal())
             .compareTrueFirst(view.getSpec().isEmpty(), previous.getSpec().isEmpty())
-            .compareTrueFirst(
-                view.getProbationSpec().isEmpty(), previous.getProbationSpec().isEmpty())
             .compare(view.getLastLostRound(), previous.getLastLostRound())
             .result()
         > 0;
@@ -106,6 +106,11 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
 
   public synchronized RoundView getView() {
     return view;
+  }
+
+  /** Returns the national leader's last directive, which is empty if it had none to give. */
+  public synchronized RoundDirective getDirective() {
+    return directive;
   }
 
   /** Returns whether the view's round had its spec before this subscription began. */
@@ -158,7 +163,7 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     lastInterval = interval;
     return report.toBuilder()
         .setSoftwareVersion(SoftwareVersion.CURRENT)
-        .setSupportsWideSums(true)
+        .setSentAtNanos(isSite ? 0 : System.nanoTime())
         .setIntervalMillis((int) Math.max(1, intervalMillis))
         .build();
   }
@@ -176,6 +181,14 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
       firstView = next;
     }
     updateOpeningTime(next);
+    if (next.getRound() == 0) {
+      RoundDirective previous = directive;
+      directive = next.getDirective();
+      if (directive.getRound() != previous.getRound()
+          || directive.getSealRule() != previous.getSealRule()) {
+        onViewChange.run();
+      }
+    }
     if (!isLater(next, view)) {
       return;
     }
@@ -213,6 +226,9 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   }
 
   private Duration selectInterval() {
+    if (!isSite && view.getPhase() == Phase.PHASE_COLLECTING) {
+      return Schedule.LEASE_HEARTBEAT_INTERVAL;
+    }
     if (!isSite || view.getRound() == 0) {
       return Schedule.STANDBY_HEARTBEAT_INTERVAL;
     }

@@ -10,7 +10,10 @@ import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.ReplicaCall.Target;
 import org.nareva.protocol.v1.AggregatorGrpc;
@@ -22,7 +25,9 @@ import org.nareva.protocol.v1.PublishChunk;
 import org.nareva.protocol.v1.PublishReply;
 import org.nareva.protocol.v1.PublishRequest;
 import org.nareva.protocol.v1.Receipt;
+import org.nareva.protocol.v1.TrialChunk;
 import org.nareva.protocol.v1.UploadChunk;
+import org.nareva.storage.BlobId;
 import org.nareva.transport.ServerLimits;
 
 /** Single attempts at streaming a file to or from one replica, in bounded memory. */
@@ -73,6 +78,35 @@ final class Transfers {
         return call.receiveOnlyResponse();
       }
     }
+  }
+
+  /** Uploads {@code size} new random bytes, which no link can compress and no replica has. */
+  static void uploadTrial(Target target, long size, Duration timeout)
+      throws StatusException, InterruptedException {
+    long seed = ThreadLocalRandom.current().nextLong();
+    MessageDigest digest = BlobId.createDigest();
+    for (long offset = 0; offset < size; offset += RELAYED_CHUNK_SIZE) {
+      digest.update(createTrialData(seed, offset, size));
+    }
+    var chunk = TrialChunk.newBuilder().setContent(Blobs.toRef(BlobId.of(digest.digest(), size)));
+    try (var call = new ReplicaCall<>(target, AggregatorGrpc.getUploadTrialMethod(), timeout)) {
+      boolean open = true;
+      for (long offset = 0; open && offset < size; offset += RELAYED_CHUNK_SIZE) {
+        open =
+            call.sendRequest(
+                chunk
+                    .setData(UnsafeByteOperations.unsafeWrap(createTrialData(seed, offset, size)))
+                    .build());
+      }
+      call.finishRequests();
+      var _ = call.receiveOnlyResponse();
+    }
+  }
+
+  private static byte[] createTrialData(long seed, long offset, long size) {
+    byte[] data = new byte[(int) Math.min(RELAYED_CHUNK_SIZE, size - offset)];
+    new SplittableRandom(seed + offset).nextBytes(data);
+    return data;
   }
 
   static PublishReply publishModel(Target target, PublishRequest request, @Nullable Path file)

@@ -3,8 +3,10 @@ package org.nareva.client;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.RoundView;
@@ -44,6 +46,19 @@ public interface Upstream extends AutoCloseable {
 
   /** Returns the aggregators' record of the calling site's spend. */
   SpendRecord getSpend() throws InterruptedException;
+
+  /**
+   * Asks until the region grants the payment.
+   *
+   * @return the {@link System#nanoTime} at which the grant expires, which may have passed
+   */
+  long requestGrant(GrantRequest request) throws InterruptedException;
+
+  /**
+   * Returns whether a majority of the group stored {@code size} random bytes within {@code
+   * timeout}.
+   */
+  boolean uploadTrial(long size, Duration timeout) throws InterruptedException;
 
   /**
    * Reserves {@code offer}, then uploads {@code payload} from the offset that the group has.

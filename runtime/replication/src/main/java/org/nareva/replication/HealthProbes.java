@@ -4,12 +4,14 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -97,6 +99,12 @@ public final class HealthProbes {
    */
   public boolean hasFailedProbe() {
     return hasFailedProbe;
+  }
+
+  /** Returns the size of the unfinished and the spare files, which further uploads reuse. */
+  public long measureUploadFiles() {
+    File[] files = config.dataDirectory().resolve("uploads").toFile().listFiles();
+    return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
   }
 
   private boolean probeDisk(long requiredSize) throws IOException {

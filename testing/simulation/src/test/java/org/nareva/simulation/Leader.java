@@ -1,5 +1,7 @@
 package org.nareva.simulation;
 
+import java.time.Duration;
+
 import com.google.common.base.Throwables;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -70,8 +72,8 @@ abstract class Leader {
 
   abstract void verifyOffer(String childId, Offer offer, RoundSpec spec);
 
-  /** Returns {@code view} without a spec that a probation withholds from the child. */
-  abstract RoundView restrictSpec(RoundView view, String childId);
+  /** Returns {@code view} without a spec that the child may not get, and with its directive. */
+  abstract RoundView completeView(RoundView view, String childId, ChildReport report);
 
   /** Runs between a payload's arrival and its acceptance. */
   CompletableFuture<?> relayShares(Offer offer, Payload payload) {
@@ -119,7 +121,9 @@ abstract class Leader {
     }
   }
 
-  private long getNowNanos() {
+  final Map<String, Duration> getContactAges() { return detector.getContactAges(getNowNanos()); }
+
+final long getNowNanos() {
     return TimeUnit.MILLISECONDS.toNanos(scheduler.getNowMillis());
   }
 
@@ -150,8 +154,8 @@ abstract class Leader {
       raiseSignal();
     }
     return CompletableFuture.completedFuture(
-        restrictSpec(
-            Rounds.addChildFields(Rounds.createView(state.getRound()), state, childId), childId));
+        completeView(
+            Rounds.addChildFields(Rounds.createView(state.getRound()), state, childId), childId, report));
   }
 
   /** Returns whether the offer is already accepted. */

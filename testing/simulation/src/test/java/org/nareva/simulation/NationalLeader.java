@@ -1,5 +1,10 @@
 package org.nareva.simulation;
 
+import org.nareva.aggregator.state.StoragePolicy;
+import org.nareva.aggregator.state.NationalTally;
+import org.nareva.protocol.v1.RoundDirective;
+import org.nareva.protocol.v1.ChildReport;
+
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -47,7 +52,7 @@ import org.nareva.protocol.v1.Version;
 final class NationalLeader extends Leader {
   private static final int KEY_REFRESH_MILLIS = 500;
 
-  private Liveness lastLiveness = new Liveness(Map.of(), Set.of(), Set.of());
+  private @Nullable NationalTally tally;
   private long keyRound;
   private PaidRounds.@Nullable KeyReport keyReport;
   private int @Nullable [] previousAggregate;
@@ -63,7 +68,7 @@ final class NationalLeader extends Leader {
 
   @Override
   Set<Action> decideActions(Liveness liveness, PolicyClock clock) {
-    lastLiveness = liveness;
+    tally = null;
     if (!PaidRounds.isBaseVersionServed(state)) {
       // RestoreSchedule simulates the exchange with the witnesses.
       var prefix = WitnessedPrefix.newBuilder().setCount(state.getVersionsCount());
@@ -71,17 +76,16 @@ final class NationalLeader extends Leader {
           new Action.Propose(
               Commands.createRecovery(RecoveryCommand.newBuilder().setSetWitnessed(prefix))));
     }
-    return NationalPolicy.decide(
-        state,
-        new NationalPolicy.Inputs(
+    var inputs = new NationalPolicy.Inputs(
             world.roster,
             keyRound == NationalPolicy.getKeyRound(state) ? keyReport : null,
             /* reachesWitnesses= */ true,
             liveness,
             TimeUnit.MILLISECONDS.toNanos(openedAtMillis),
             TimeUnit.MILLISECONDS.toNanos(phaseStartedAtMillis),
-            clock));
-  }
+            clock);
+if (!StoragePolicy.isBeforeSpec(state.getRound())) { tally = new NationalTally(state, inputs, /* hasBlockedDisk= */ false); }
+return NationalPolicy.decide(state, inputs); }
 
   @Override
   CompletableFuture<?> performAction(Action action, Task task) {
@@ -101,11 +105,14 @@ final class NationalLeader extends Leader {
   }
 
   @Override
-  RoundView restrictSpec(RoundView view, String childId) {
-    return NationalPolicy.isAwaitingProbation(state.getRound(), lastLiveness)
-        ? view.toBuilder().setProbationSpec(view.getSpec()).clearSpec().build()
-        : view;
+  RoundView completeView(RoundView view, String childId, ChildReport report) {
+    if (tally == null) {
+      return view;
+    }
+    RoundDirective directive = tally.createDirective(childId, getContactAges(), getNowNanos());
+    return view.toBuilder().setDirective(directive.toBuilder().setReportSentAtNanos(report.getSentAtNanos())).build();
   }
+
 
   @Override
   void verifyOffer(String childId, Offer offer, RoundSpec spec) {

@@ -62,7 +62,8 @@ final class Oracle {
   private final Map<Signed, Integer> unmaskedManifestIndexes = new HashMap<>();
   private final Map<ByteString, Artifacts> artifactsByVersion = new HashMap<>();
   private final Map<String, GroupState> previousStates = new HashMap<>();
-  private long lastSavedRound;
+  private final Map<RegionRound, Long> closingMillis = new HashMap<>();
+private long lastSavedRound;
   private long lastCompleteRound;
 
   Oracle(Scheduler scheduler, Federation federation) {
@@ -112,6 +113,13 @@ final class Oracle {
         "%s ignores the total %d of its view",
         draw,
         reportedTotal);
+  }
+
+  void checkPayment(String regionId, long round) {
+    for (String groupId : List.of(regionId, Roster.NATIONAL_GROUP)) {
+      long ageMillis = scheduler.getNowMillis() - closingMillis.getOrDefault(new RegionRound(groupId, round), scheduler.getNowMillis());
+      scheduler.checkRule(Rule.P9_FRESH_GRANT, ageMillis < 2000, "a site pays %d ms after %s closed round %d", ageMillis, groupId, round);
+    }
   }
 
   /** Checks a payload as it leaves a site whose disk holds the headers of {@code ledger}. */
@@ -187,8 +195,8 @@ final class Oracle {
         groupId,
         before.getNumber(),
         before.getPhase());
-    List<Signed> accepted = getAcceptedHeaders(round);
-    checkList(accepted, round.getNumber());
+    if (round.getPhaseValue() > Phase.PHASE_COLLECTING_VALUE) { closingMillis.putIfAbsent(new RegionRound(groupId, round.getNumber()), scheduler.getNowMillis()); }
+List<Signed> accepted = getAcceptedHeaders(round); checkList(accepted, round.getNumber());
     if (round.getPhase() == Phase.PHASE_SEALED) {
       checkSiteCount(accepted.size(), MIN_SITE_COUNT, "the sealed list of " + groupId);
     }

@@ -1,5 +1,11 @@
 package org.nareva.simulation;
 
+import org.nareva.aggregator.state.GrantPolicy;
+import java.util.Map;
+import org.nareva.protocol.v1.RoundDirective;
+import org.nareva.protocol.v1.GrantRequest;
+import java.time.Duration;
+
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +36,7 @@ final class RegionalLeader extends Leader {
 
   private ChildReport report = ChildReport.getDefaultInstance();
   private RegionalPolicy.Inputs inputs;
+private RoundDirective directive = RoundDirective.getDefaultInstance();
   private RoundView nationalView = RoundView.getDefaultInstance();
 
   RegionalLeader(World world, Group group, String name) {
@@ -46,7 +53,7 @@ final class RegionalLeader extends Leader {
   Set<Action> decideActions(Liveness liveness, PolicyClock clock) {
     inputs =
         new RegionalPolicy.Inputs(
-            world.roster, group.id, nationalView, /* isLate= */ false, liveness);
+            world.roster, group.id, nationalView, /* isLate= */ false, directive, liveness);
     report = RegionalPolicy.createReport(state.getRound(), inputs);
     return RegionalPolicy.decide(state.getRound(), inputs);
   }
@@ -54,7 +61,7 @@ final class RegionalLeader extends Leader {
   @Override
   CompletableFuture<?> performAction(Action action, Task task) {
     return switch ((Action.Regional) action) {
-      case Action.CopyVersionFiles _, Action.CheckReceipts _ ->
+      case Action.CopyVersionFiles _, Action.CheckReceipts _, Action.UploadTrial _ ->
           throw new IllegalStateException("RegionalPolicy does not return " + action);
       case Action.FetchModelAndOpen _ ->
           commitCommand(addBaseVersion(RegionalPolicy.createOpening(state.getRound(), inputs)));
@@ -64,11 +71,34 @@ final class RegionalLeader extends Leader {
   }
 
   @Override
-  RoundView restrictSpec(RoundView view, String childId) {
-    return Probation.mayOfferSpec(state.getRound(), childId, nationalView)
-        ? view
-        : view.toBuilder().clearSpec().build();
+  RoundView completeView(RoundView view, String childId, ChildReport report) {
+    return RegionalPolicy.mayOfferSpec(state.getRound(), nationalView) ? view : view.toBuilder().clearSpec().build();
   }
+
+  /** Returns the time at which the grant expires. Each simulated site has one process. */
+  CompletableFuture<Long> handleGrantRequest(String siteId, GrantRequest request) {
+    var _ = decideGrant(siteId, request);
+    return commitCommand(Commands.createGrant(Rounds.getChild(state.getRound(), siteId), request))
+        .thenApply(_ -> getNowNanos() + decideGrant(siteId, request).toNanos());
+  }
+
+  private Duration decideGrant(String siteId, GrantRequest request) {
+    Duration lease =
+        Duration.ofMillis(directive.getRound() == request.getRound() ? directive.getLeaseMillis() : 0)
+            .minusNanos(getNowNanos() - directive.getReportSentAtNanos());
+    return GrantPolicy.decideGrant(
+        state.getRound(),
+        siteId,
+        request,
+        new GrantPolicy.Inputs(
+            scheduler.mutation == Mutation.IGNORE_LEASE ? GrantPolicy.MAX_EVIDENCE_AGE : lease,
+            directive.getDenial(),
+            /* hasBlockedDisk= */ false,
+            inputs == null ? new Liveness(Map.of(), Set.of(), Set.of()) : inputs.liveness(),
+            getContactAges(),
+            /* otherGrantAge= */ Duration.ofDays(1)));
+  }
+
 
   @Override
   void verifyOffer(String childId, Offer offer, RoundSpec spec) {
@@ -111,19 +141,20 @@ final class RegionalLeader extends Leader {
             outcome.complete(
                 Commands.forRound(number)
                     .setRefuse(
-                        RegionalPolicy.selectSummaryRefusal(
-                            number, refusal.getRefusal(), nationalView))));
+                        refusal.getRefusal())));
     return outcome.thenCompose(command -> commitCommand(command.build()));
   }
 
   private void sendHeartbeats() {
+ChildReport stamped = report.toBuilder().setSentAtNanos(getNowNanos()).build();
     loop.runOperation(
         () ->
             loop.callWithRetry(
                 name + " Report",
-                () -> world.national.discoverLeader().handleReport(group.id, report)),
-        view -> {
-          if (RoundSubscription.isLater(view, nationalView)) {
+                () -> world.national.discoverLeader().handleReport(group.id, stamped)),
+        view -> { if (view.getDirective().getSealRule() != directive.getSealRule() || view.getDirective().getRound() != directive.getRound()) { raiseSignal(); }
+directive = view.getDirective();
+if (RoundSubscription.isLater(view, nationalView)) {
             nationalView = view;
             raiseSignal();
           }

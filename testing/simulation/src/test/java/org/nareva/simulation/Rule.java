@@ -14,7 +14,9 @@ enum Rule {
   P4_CAP,
   P6_RECEIPT,
   P7_OWN_ROUND,
-  MONOTONIC_VERSIONS,
+  /** No site pays 2 s after either tier has closed the round. */
+P9_FRESH_GRANT,
+MONOTONIC_VERSIONS,
   MONOTONIC_ROUNDS,
   /** A snapshot and the log after it reproduce the state. */
   DETERMINISTIC_REPLAY,

@@ -1,5 +1,8 @@
 package org.nareva.simulation;
 
+import java.util.concurrent.TimeUnit;
+import org.nareva.protocol.v1.GrantRequest;
+
 import com.google.common.base.Preconditions;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -84,7 +87,7 @@ final class SimulatedSite {
     ledger = LedgerState.EMPTY;
     getDisk().entries().forEach(entry -> ledger = ledger.withEntry(entry));
     if (scheduler.mutation == Mutation.REDRAW_AFTER_RESTART) {
-      ledger = new LedgerState(ledger.totalSpent(), null, 0, null);
+      ledger = new LedgerState(ledger.totalSpent(), null, 0, null, 0);
     }
     sendHeartbeats();
   }
@@ -152,7 +155,7 @@ final class SimulatedSite {
       }
       case SiteAction.Download download -> continueWith(progress.withModel(download.model()));
       case SiteAction.AwaitSpec _ -> scheduleAction();
-      case SiteAction.Draw draw -> recordRelease(draw);
+      case SiteAction.Draw draw -> requestGrant(draw);
       case SiteAction.Deliver deliver -> deliverRelease(deliver.entry());
       case SiteAction.Decline decline -> declineRound(new RefusedException(decline.refusal()));
       case SiteAction.Finish _ -> {
@@ -166,6 +169,24 @@ final class SimulatedSite {
   private void continueWith(RoundProgress next) {
     progress = next;
     scheduleAction();
+  }
+
+  private void requestGrant(SiteAction.Draw draw) {
+    long round = draw.spec().getRound();
+    GrantRequest request = GrantRequest.newBuilder().setRound(round).setProcessId(1).build();
+    outcome = outcome.toBuilder().setBuiltRound(round).build();
+    worker.runOperation(
+        () -> worker.callWithRetry(id + " RequestGrant", () -> ((RegionalLeader) region.discoverLeader()).handleGrantRequest(id, request)),
+        expiryNanos -> {
+          if (TimeUnit.MILLISECONDS.toNanos(scheduler.getNowMillis()) < expiryNanos ) {
+            world.oracle.checkPayment(region.id, round);
+            recordRelease(draw);
+          } else {
+            scheduler.incrementCounter("grant expired");
+            scheduleAction();
+          }
+        },
+        this::declineRound);
   }
 
   private void recordRelease(SiteAction.Draw draw) {

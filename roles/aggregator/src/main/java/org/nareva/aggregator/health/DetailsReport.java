@@ -45,7 +45,9 @@ final class DetailsReport {
     List<String> unreachableIds =
         replica.group.getHealthProbes().findUnreachablePeers(PEER_TIMEOUT);
     StatusDetails.Builder details =
-        replica.tier == Tier.NATIONAL ? createNational(replica) : createRegional(children);
+        replica.tier == Tier.NATIONAL
+            ? createNational(replica)
+            : createRegional(replica.getState(), children);
     return details
         .setSoftwareVersion(SoftwareVersion.CURRENT)
         .addAllUnreachablePeers(unreachableIds)
@@ -73,7 +75,7 @@ final class DetailsReport {
     }
   }
 
-  private static StatusDetails.Builder createRegional(ChildMonitor children) {
+  private static StatusDetails.Builder createRegional(GroupState state, ChildMonitor children) {
     StatusDetails.Builder details = StatusDetails.newBuilder();
     Set<String> connectedIds = children.getReports().keySet();
     children
@@ -92,6 +94,17 @@ final class DetailsReport {
                 entry.setBudget(
                     contact.report().getBudget().toBuilder()
                         .setUnknownFields(UnknownFieldSet.getDefaultInstance()));
+              }
+              // A site that is cut off just after its grant cannot report its payment.
+              long grantedTotal = state.getGrantedTotalsOrDefault(id, 0);
+              if (!entry.getConnected()
+                  && entry.hasBudget()
+                  && grantedTotal > entry.getBudget().getTotalSpent()) {
+                entry
+                    .getBudgetBuilder()
+                    .setTotalSpent(grantedTotal)
+                    .setRemainingReleases(
+                        Math.max(0, entry.getBudget().getRemainingReleases() - 1));
               }
             });
     return details;

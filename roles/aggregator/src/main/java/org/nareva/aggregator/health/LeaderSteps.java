@@ -9,13 +9,16 @@ import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rounds.ChildMonitor;
 import org.nareva.aggregator.rounds.TierRole;
 import org.nareva.aggregator.serving.FileCache;
+import org.nareva.aggregator.state.PayloadSizes;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.config.Roster;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.RosterRequest;
 import org.nareva.replication.Futures;
+import org.nareva.replication.HealthProbes;
 
 /** Performs each {@link LeaderStep} on this replica, whether or not it leads. */
 final class LeaderSteps implements StepTrials.Performer, AutoCloseable {
@@ -49,17 +52,39 @@ final class LeaderSteps implements StepTrials.Performer, AutoCloseable {
       case UPSTREAM -> role.reachesUpstream(TIMEOUT);
       case WITNESSES -> role.reachesWitnesses(isRecovering, TIMEOUT);
       case SIGNERS -> reachesSigners();
-      case DISK ->
-          replica
-              .group
-              .getHealthProbes()
-              .writeToDisk(computeRequiredSize(replica.getRoster().getSettings().dimension()));
+      case DISK -> probeDisk();
       case WORK -> finishesWork();
       case COPY -> replica.group.getHealthProbes().copyToMajority();
       case COMPUTE -> true;
       case CHILDREN -> hearsChild();
       case RECOVERY -> !isRecovering || role.reachesEveryRegion(TIMEOUT);
     };
+  }
+
+  private boolean probeDisk() throws IOException {
+    HealthProbes probes = replica.group.getHealthProbes();
+    Roster roster = replica.getRoster();
+    int dimension = roster.getSettings().dimension();
+    int siteCount =
+        replica.tier == Tier.NATIONAL
+            ? 0
+            : roster.getSites(replica.config.getSelf().group()).size();
+    return probes.writeToDisk(
+        computeRequiredSize(dimension)
+            + computePayloadSpace(
+                replica.getRound(), dimension, siteCount, probes.measureUploadFiles()));
+  }
+
+  /** Returns the free bytes that the payloads of {@code siteCount} sites still need. */
+  static long computePayloadSpace(Round round, int dimension, int siteCount, long uploadFileSize) {
+    long payloadSize = PayloadSizes.estimateRelease(round, dimension);
+    long acceptedSize = Rounds.countAcceptedSites(round) * payloadSize;
+    // The payloads of an ended round become spare files.
+    long allocatedSize =
+        Rounds.isInProgress(round)
+            ? acceptedSize + uploadFileSize
+            : Math.max(acceptedSize, uploadFileSize);
+    return Math.max(0, siteCount * payloadSize - allocatedSize);
   }
 
   /**

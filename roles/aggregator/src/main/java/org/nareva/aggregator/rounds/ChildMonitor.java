@@ -63,6 +63,10 @@ public final class ChildMonitor {
     return replica.group.isLeader() ? createDetector().getContacts(System.nanoTime()) : Map.of();
   }
 
+  synchronized Map<String, Duration> getContactAges() {
+    return detector == null ? Map.of() : detector.getContactAges(System.nanoTime());
+  }
+
   synchronized void recordReport(long term, String childId, ChildReport report) {
     recordProbe();
     if (getDetector(term).recordReport(childId, report, System.nanoTime())) {

@@ -94,7 +94,7 @@ public final class LeaderLoop implements AutoCloseable {
               new HashSet<>(role.decide(timed, activeSinceNanos, liveness, clock));
           actions.add(startTerm);
           runner.reconcile(actions);
-          subscriptions.publishView(timed, liveness, clock);
+          subscriptions.publishView(timed, clock);
         } catch (RuntimeException e) {
           replica.listener.accept(new AggregatorEvent.StepFailed("Decide", e));
           Thread.sleep(RETRY_DELAY);

@@ -1,5 +1,11 @@
 package org.nareva.aggregator.rounds;
 
+import org.nareva.aggregator.state.NationalTally;
+import java.util.Map;
+import org.nareva.protocol.v1.RoundDirective;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 import com.google.common.collect.Maps;
 import io.grpc.BindableService;
 import java.io.IOException;
@@ -93,7 +99,13 @@ public final class NationalRole implements TierRole {
 
   private DeliveryOutage deliveryOutage = new DeliveryOutage();
 
-  public NationalRole(LocalReplica replica) throws IOException {
+  /** Null unless the last decision was about a round with a spec. */
+private volatile @Nullable NationalTally tally;
+
+/** Only the leader loop uses it, to replace {@code tally} once a decision is complete. */
+private @Nullable NationalTally nextTally;
+
+public NationalRole(LocalReplica replica) throws IOException {
     this.replica = replica;
     keyHolders = new KeyHolders(replica.config);
     keys = new RoundKeyMonitor(replica, keyHolders, this);
@@ -197,13 +209,23 @@ public final class NationalRole implements TierRole {
   }
 
   @Override
-  public boolean isAwaitingProbation(Round round, Liveness liveness) {
-    return NationalPolicy.isAwaitingProbation(round, liveness);
+  public Optional<RoundDirective> createDirective(String childId, Supplier<Map<String, Duration>> contactAges) {
+    return Optional.ofNullable(tally).map(current -> current.createDirective(childId, contactAges.get(), System.nanoTime()));
   }
+
 
   @Override
   public Set<Action> decide(
       AppliedState.TimedState timed, long activeSinceNanos, Liveness liveness, PolicyClock clock) {
+    nextTally = null;
+    try {
+      return decideActions(timed, activeSinceNanos, liveness, clock);
+    } finally {
+      tally = nextTally;
+    }
+  }
+
+  private Set<Action> decideActions(AppliedState.TimedState timed, long activeSinceNanos, Liveness liveness, PolicyClock clock) {
     if (!replica.confirmation.isConfirmed()) {
       wasRecovering |= replica.confirmation.needsRecovery();
       return replica.confirmation.needsRecovery()
@@ -227,8 +249,8 @@ public final class NationalRole implements TierRole {
         replica.recoveryGrace = new RecoveryGrace(clock.getNowNanos());
       }
       actions.addAll(decideRound(confirmed, activeSinceNanos, liveness, clock));
-    }
-    return actions;
+}
+return actions;
   }
 
   private Set<Action> decideRound(
@@ -260,16 +282,17 @@ public final class NationalRole implements TierRole {
     long inPhaseSinceNanos =
         activeSinceNanos + Math.max(0, timed.phaseStartedAtNanos() - activeSinceNanos);
     PaidRounds.KeyReport keyReport = keys.getReport(NationalPolicy.getKeyRound(timed.state()));
-    return NationalPolicy.decide(
-        timed.state(),
-        new NationalPolicy.Inputs(
+    var inputs = new NationalPolicy.Inputs(
             roster,
             keyReport,
             keys.reachesWitnesses(),
             liveness,
             getOpenedAtNanos(timed),
-            replica.recoveryGrace.adjustPhaseStart(inPhaseSinceNanos),
-            clock));
+            replica.recoveryGrace.adjustPhaseStart(inPhaseSinceNanos), clock);
+    if (!StoragePolicy.isBeforeSpec(round)) {
+      nextTally = new NationalTally(timed.state(), inputs, replica.isStorageUnavailable || replica.work.hasOverdueOperation());
+    }
+    return NationalPolicy.decide(timed.state(), inputs);
   }
 
   @Override
@@ -329,6 +352,7 @@ public final class NationalRole implements TierRole {
 
   @Override
   public void setLeading(boolean leading) {
+tally = null;
     deliveryOutage = new DeliveryOutage();
   }
 

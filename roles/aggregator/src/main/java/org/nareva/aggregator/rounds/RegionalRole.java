@@ -25,8 +25,8 @@ import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.LostReceipts;
 import org.nareva.aggregator.state.PolicyClock;
-import org.nareva.aggregator.state.Probation;
 import org.nareva.aggregator.state.RegionalPolicy;
+import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.SpendRecords;
 import org.nareva.aggregator.state.StoragePolicy;
 import org.nareva.aggregator.transfers.RunningSum;
@@ -34,6 +34,7 @@ import org.nareva.aggregator.unmasking.ShareForwarder;
 import org.nareva.aggregator.unmasking.SummarySender;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.aggregator.v1.WastedRounds;
 import org.nareva.aggregator.versions.RegionalVersions;
 import org.nareva.aggregator.versions.VersionFileCopier;
 import org.nareva.client.Blobs;
@@ -43,6 +44,7 @@ import org.nareva.client.UnavailableException;
 import org.nareva.config.Member;
 import org.nareva.config.Role;
 import org.nareva.config.Roster;
+import org.nareva.config.Schedule;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.SiteHeader;
 import org.nareva.protocol.RefusedException;
@@ -76,6 +78,7 @@ public final class RegionalRole implements TierRole {
   private final String regionId;
   private final GroupClient national;
   private final HeaderForwarder headers;
+  private final GrantHandler grants;
 
   /** Separate from the replica's own, whose failed probe would start a national recovery. */
   private final TermConfirmation confirmation;
@@ -88,7 +91,10 @@ public final class RegionalRole implements TierRole {
 
   private volatile Liveness liveness = new Liveness(Map.of(), Set.of(), Set.of());
 
-  public RegionalRole(LocalReplica replica, RunningSum sum) {
+  /** The last wasted round after which this replica has passed a trial upload. */
+  private volatile long passedTrialRound;
+
+  public RegionalRole(LocalReplica replica, RunningSum sum, ChildMonitor children) {
     this.replica = replica;
 
     regionId = replica.config.getSelf().group();
@@ -96,6 +102,7 @@ public final class RegionalRole implements TierRole {
     subscription = new RoundSubscription(replica.config, national, () -> {});
     headers = new HeaderForwarder(batch -> national.recordHeaders(batch, SPEND_TIMEOUT));
     copier = new VersionFileCopier(replica, national, () -> subscription.getView());
+    grants = new GrantHandler(replica, children, () -> subscription, () -> liveness);
     summaries = new SummarySender(replica, national, sum);
     versions = new RegionalVersions(replica, national);
     confirmation = new TermConfirmation(replica.group::getTerm, replica.applied);
@@ -114,6 +121,9 @@ public final class RegionalRole implements TierRole {
 
   @Override
   public void bindMethods(MethodBinder binder, Authorizer authorizer) {
+    binder.bindUnary(
+        AggregatorGrpc.getRequestGrantMethod(),
+        request -> grants.handleRequest(authorizer.requireChildAtLeader(), request));
     binder.bindUnary(
         AggregatorGrpc.getGetSpendMethod(), _ -> getSpend(authorizer.requireChildAtLeader()));
   }
@@ -188,7 +198,7 @@ public final class RegionalRole implements TierRole {
 
   @Override
   public boolean mayOfferSpec(Round round, String childId, long subscribedAtNanos) {
-    return Probation.mayOfferSpec(round, childId, subscription.getView());
+    return RegionalPolicy.mayOfferSpec(round, subscription.getView());
   }
 
   @Override
@@ -196,6 +206,7 @@ public final class RegionalRole implements TierRole {
     subscription.close();
     if (leading) {
       openingFailureCount.set(0);
+      grants.startTerm();
       subscription =
           new RoundSubscription(replica.config, national, replica.applied.stateChanged::raise);
       subscription.start();
@@ -216,7 +227,11 @@ public final class RegionalRole implements TierRole {
             ? fullReport
             : RegionalPolicy.deferCheckIn(fullReport);
     boolean hasBlockedDisk = replica.work.hasOverdueOperation() || replica.isStorageUnavailable;
-    boolean canOpen = openingFailureCount.get() < OPENING_FAILURE_LIMIT && !hasBlockedDisk;
+    Optional<Action.UploadTrial> trial =
+        RegionalPolicy.findDueTrial(round, passedTrialRound)
+            .filter(_ -> !Rounds.isInProgress(round));
+    boolean canOpen =
+        openingFailureCount.get() < OPENING_FAILURE_LIMIT && !hasBlockedDisk && trial.isEmpty();
     subscription.updateReport(
         _ ->
             (canOpen ? report : RegionalPolicy.withdrawCheckIn(report))
@@ -225,8 +240,9 @@ public final class RegionalRole implements TierRole {
         Sets.union(
             RegionalPolicy.decide(round, inputs),
             LostReceipts.decideActions(timed.state(), liveness));
-    if (replica.isStorageUnavailable) {
-      // The model may still fit, and the sites would then pay for payloads that do not.
+    actions = Sets.union(actions, trial.<Set<Action>>map(Set::of).orElse(Set.of()));
+    if (replica.isStorageUnavailable || trial.isPresent()) {
+      // The national tier does not await a region that has withdrawn before its opening.
       actions = Sets.filter(actions, action -> !(action instanceof Action.FetchModelAndOpen));
     }
     return Sets.union(actions, Set.of(new Action.CopyVersionFiles()));
@@ -246,8 +262,8 @@ public final class RegionalRole implements TierRole {
       case Action.ForwardShares forwarding ->
           new ShareForwarder(replica, national, forwarding.round()).run();
       case Action.CopyVersionFiles _ -> copier.copyFiles();
-      case Action.DeliverSummary delivery ->
-          summaries.deliverSummary(delivery.round(), subscription);
+      case Action.DeliverSummary delivery -> summaries.deliverSummary(delivery.round());
+      case Action.UploadTrial trial -> uploadTrials(trial.wasted());
     }
   }
 
@@ -269,7 +285,23 @@ public final class RegionalRole implements TierRole {
 
   private RegionalPolicy.Inputs getInputs() {
     return new RegionalPolicy.Inputs(
-        replica.getRoster(), regionId, subscription.getView(), subscription.isLate(), liveness);
+        replica.getRoster(),
+        regionId,
+        subscription.getView(),
+        subscription.isLate(),
+        subscription.getDirective(),
+        liveness);
+  }
+
+  /** A summary normally has the last quarter of the deadline, and the grace. */
+  private void uploadTrials(WastedRounds wasted) throws InterruptedException {
+    Schedule schedule = replica.getSchedule();
+    Duration timeout = schedule.deadline().dividedBy(4).plus(schedule.grace());
+    while (!national.uploadTrial(wasted.getSummarySize(), timeout)) {
+      Thread.sleep(schedule.getTrialInterval());
+    }
+    passedTrialRound = wasted.getLastRound();
+    replica.applied.stateChanged.raise();
   }
 
   private void fetchModelAndOpen(Action.FetchModelAndOpen fetch)

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.rounds;
 
+import com.google.common.base.Suppliers;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
@@ -8,11 +9,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
-import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.LostReceipts;
 import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.Rounds;
@@ -22,6 +24,7 @@ import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundDirective;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.transport.Callers;
 import org.nareva.transport.Refusals;
@@ -58,16 +61,18 @@ public final class Subscriptions {
   }
 
   /** Sends the view of {@code timed} on each stream that lacks it. */
-  void publishView(AppliedState.TimedState timed, Liveness liveness, PolicyClock clock) {
+  void publishView(AppliedState.TimedState timed, PolicyClock clock) {
     Optional<RoundView> view = role.createView(timed.state());
     long rosterVersion = replica.getRoster().getVersion();
+    Supplier<Map<String, Duration>> contactAges = Suppliers.memoize(children::getContactAges);
     for (Stream stream : streams.values()) {
       if (stream.rosterVersion != rosterVersion
           || clock.hasElapsed(stream.openedAtNanos, MAX_STREAM_AGE)) {
         // The child then asks every replica, which also shows it a new roster.
         stream.end(Reason.NOT_LEADER, "the subscription must be authorized again");
       } else if (view.isPresent()) {
-        stream.sendView(view.get(), timed, liveness);
+        stream.sendView(view.get(), timed);
+        stream.sendChangedDirective(contactAges);
       }
     }
   }
@@ -98,11 +103,17 @@ public final class Subscriptions {
     private long sentRound = -1;
     private Phase sentPhase = Phase.PHASE_IDLE;
     private long sentSpecRound;
-    private long sentProbationRound;
+
     private long sentLostRound;
     private long ageRound;
     private long roundOpenedAtNanos = openedAtNanos;
     private boolean ended;
+
+    /** The last directive that was sent, or null before the child's first report. */
+    private @Nullable RoundDirective sentDirective;
+
+    private long reportSentAtNanos;
+    private long reportReceivedAtNanos;
 
     Stream(String memberId, String childId, ServerCallStreamObserver<RoundView> response) {
       this.memberId = memberId;
@@ -118,16 +129,47 @@ public final class Subscriptions {
         end(Reason.NOT_LEADER, "the leadership has ended");
       } else if (!ended) {
         children.recordReport(replica.group.getTerm(), childId, report);
-        if (response.isReady()) {
-          // The leader may have adopted its roster between two of the child's streams.
-          response.onNext(
-              RoundView.newBuilder()
-                  .setRosterVersion(rosterVersion)
-                  .setAgeRound(ageRound)
-                  .setAgeMillis(getRoundAgeMillis())
-                  .build());
-        }
+        reportSentAtNanos = report.getSentAtNanos();
+        reportReceivedAtNanos = System.nanoTime();
+        sendAcknowledgement(role.createDirective(childId, children::getContactAges));
       }
+    }
+
+    /** Saves a region the wait for its next heartbeat. */
+    synchronized void sendChangedDirective(Supplier<Map<String, Duration>> contactAges) {
+      RoundDirective sent = sentDirective;
+      Optional<RoundDirective> next = role.createDirective(childId, contactAges);
+      if (sent != null
+          && !ended
+          && next.isPresent()
+          && (next.get().getSealRule() != sent.getSealRule()
+              || next.get().getRound() != sent.getRound()
+              || !next.get().getDenial().equals(sent.getDenial()))) {
+        sendAcknowledgement(next);
+      }
+    }
+
+    /** A lease counts from the report, so that no delay on its way can extend it. */
+    private void sendAcknowledgement(Optional<RoundDirective> directive) {
+      if (!response.isReady()) {
+        return;
+      }
+      // The leader may have adopted its roster between two of the child's streams.
+      RoundView.Builder view =
+          RoundView.newBuilder()
+              .setRosterVersion(rosterVersion)
+              .setAgeRound(ageRound)
+              .setAgeMillis(getRoundAgeMillis());
+      directive.ifPresent(
+          next -> view.setDirective(next.toBuilder().setReportSentAtNanos(reportSentAtNanos)));
+      if (view.getDirective().getLeaseMillis() > 0) {
+        long reportAgeMillis =
+            TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - reportReceivedAtNanos);
+        view.getDirectiveBuilder()
+            .setLeaseMillis(view.getDirective().getLeaseMillis() + reportAgeMillis);
+      }
+      sentDirective = view.getDirective();
+      response.onNext(view.build());
     }
 
     @Override
@@ -141,22 +183,18 @@ public final class Subscriptions {
     }
 
     /** The state has every reservation of earlier rounds, so its highest header is complete. */
-    synchronized void sendView(RoundView common, AppliedState.TimedState timed, Liveness liveness) {
+    synchronized void sendView(RoundView common, AppliedState.TimedState timed) {
       Round round = timed.state().getRound();
       ageRound = round.getNumber();
       roundOpenedAtNanos = role.getOpenedAtNanos(timed);
-      boolean lacksSpec =
+      boolean sendsSpec =
           sentSpecRound != round.getNumber()
               && !round.getSpec().isEmpty()
               && (round.getPhase() != Phase.PHASE_COLLECTING
                   || role.mayOfferSpec(round, childId, openedAtNanos));
-      boolean sendsSpec = lacksSpec && !role.isAwaitingProbation(round, liveness);
-      boolean sendsProbationSpec =
-          lacksSpec && !sendsSpec && sentProbationRound != round.getNumber();
       long lostRound = LostReceipts.getLastLostRound(timed.state());
       boolean isSent =
           !sendsSpec
-              && !sendsProbationSpec
               && sentLostRound == lostRound
               && sentRound == round.getNumber()
               && sentPhase == round.getPhase();
@@ -165,10 +203,6 @@ public final class Subscriptions {
       }
       RoundView.Builder view = Rounds.addChildFields(common, timed.state(), childId).toBuilder();
       view.setAgeMillis(getRoundAgeMillis());
-      if (sendsProbationSpec) {
-        view.setProbationSpec(round.getSpec());
-        sentProbationRound = round.getNumber();
-      }
       response.onNext((sendsSpec ? view : view.clearSpec()).build());
       sentRound = round.getNumber();
       sentLostRound = lostRound;

@@ -4,9 +4,11 @@ import io.grpc.BindableService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.http.VersionSource;
 import org.nareva.aggregator.rpc.Authorizer;
@@ -22,6 +24,7 @@ import org.nareva.config.Member;
 import org.nareva.documents.RoundSpec;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.RoundDirective;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBundle;
 
@@ -67,9 +70,14 @@ public interface TierRole extends AutoCloseable {
   /** Returns whether the child may get the spec, with keys confirmed since it subscribed. */
   boolean mayOfferSpec(Round round, String childId, long subscribedAtNanos);
 
-  /** Returns whether the children may pass the spec only to their sites on probation. */
-  default boolean isAwaitingProbation(Round round, Liveness liveness) {
-    return false;
+  /**
+   * Returns the national tier's directive for a region, whose lease counts from now.
+   *
+   * @param contactAges the time since each child's last message
+   */
+  default Optional<RoundDirective> createDirective(
+      String childId, Supplier<Map<String, Duration>> contactAges) {
+    return Optional.empty();
   }
 
   /**

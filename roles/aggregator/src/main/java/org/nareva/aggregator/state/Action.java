@@ -2,6 +2,7 @@ package org.nareva.aggregator.state;
 
 import java.util.Set;
 import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.WastedRounds;
 import org.nareva.protocol.v1.BlobRef;
 
 /**
@@ -30,6 +31,9 @@ public sealed interface Action {
 
   /** Uploads the sealed round's summary, then commits the outcome. */
   record DeliverSummary(long round) implements Regional {}
+
+  /** Repeats a trial upload of the size of the last wasted summary, until one passes. */
+  record UploadTrial(WastedRounds wasted) implements Regional {}
 
   /** Keeps copying the files of the versions that are assigned to the region. */
   record CopyVersionFiles() implements Regional {}

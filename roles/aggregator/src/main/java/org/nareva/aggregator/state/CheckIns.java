@@ -40,26 +40,11 @@ final class CheckIns {
                 reports.remove(id);
               } else if (round == last.getRound()
                   && Rounds.hasOmitted(last, id)
-                  && includeProbation(report).getCheckIn().getSiteCount()
-                      >= Roster.MIN_REGION_SITES) {
+                  && report.getCheckIn().getSiteCount() >= Roster.MIN_REGION_SITES) {
                 reports.put(id, report.toBuilder().clearCheckIn().build());
               }
             });
     return new Liveness(reports, regions.silentIds(), regions.absentIds());
-  }
-
-  /** Returns the report of a {@code region} as if it counted its sites on probation. */
-  static ChildReport includeProbation(ChildReport region) {
-    if (!region.getCheckIn().hasWithProbation()) {
-      return region;
-    }
-    CheckIn counts = region.getCheckIn().getWithProbation();
-    ChildReport.Builder report = region.toBuilder();
-    report
-        .getCheckInBuilder()
-        .setSiteCount(counts.getSiteCount())
-        .putAllSiteCountsByMinFloor(counts.getSiteCountsByMinFloorMap());
-    return report.build();
   }
 
   /** Adds the check-in of one willing {@code site} to that of its {@code region}. */

@@ -9,6 +9,7 @@ import org.nareva.config.Roster;
 import org.nareva.documents.SiteHeader;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
@@ -33,7 +34,6 @@ final class ChildTransitions {
         round
             .getChildrenBuilder(index)
             .setAnswered(true)
-            .setIsCounted(command.getTracksDeliveries())
             .setCheckedInSiteCount(command.getCheckedInSiteCounts(index));
       }
     }
@@ -68,6 +68,19 @@ final class ChildTransitions {
               Math.clamp(request.getExhaustedSiteCount(), child.getExhaustedSiteCount(), limit));
     }
     return replaceChild(state, next);
+  }
+
+  static GroupState assignGrant(GroupState state, Command command) {
+    GrantRequest request = command.getGrant().getRequest();
+    Child site = GrantPolicy.requireGrantable(state.getRound(), command.getChildId(), request);
+    if (site.getGranteeId() != command.getGrant().getPreviousId()
+        && site.getGranteeId() != request.getProcessId()) {
+      throw new RefusedException(
+          Reason.ROUND_NOT_READY, "another process of " + site.getId() + " has the grant");
+    }
+    return replaceChild(state, site.toBuilder().setGranteeId(request.getProcessId())).toBuilder()
+        .putGrantedTotals(site.getId(), request.getTotalSpent())
+        .build();
   }
 
   static GroupState reserveOffer(Tier tier, GroupState state, Command command) {

@@ -6,6 +6,7 @@ import java.util.List;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.ChildAnswer;
 import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.GrantAssignment;
 import org.nareva.aggregator.v1.Marker;
 import org.nareva.aggregator.v1.Open;
 import org.nareva.aggregator.v1.RecoveryCommand;
@@ -15,6 +16,7 @@ import org.nareva.config.Roster;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
@@ -41,13 +43,6 @@ public final class Commands {
     return forRound(round).setRefuse(RefusedException.createRefusal(reason, detail)).build();
   }
 
-  /** Returns the refusal of a national round that no pending summary could save. */
-  static Command createAbort(long round, Reason reason, String detail) {
-    return forRound(round)
-        .setRefuse(RefusedException.createRefusal(reason, detail).toBuilder().setIsAbort(true))
-        .build();
-  }
-
   public static Command createSpec(long round, ByteString spec) {
     return forRound(round).setSetSpec(spec).build();
   }
@@ -57,7 +52,6 @@ public final class Commands {
     return open.toBuilder()
         .setOpen(open.getOpen().toBuilder().setSpec(setSpec.getSetSpec()))
         .addAllCheckedInSiteCounts(setSpec.getCheckedInSiteCountsList())
-        .setTracksDeliveries(setSpec.getTracksDeliveries())
         .build();
   }
 
@@ -83,6 +77,14 @@ public final class Commands {
       }
     }
     return declines;
+  }
+
+  /** Makes the requester the grantee of the site, unless another process becomes it first. */
+  public static Command createGrant(Child site, GrantRequest request) {
+    return forChild(request.getRound(), site.getId())
+        .setGrant(
+            GrantAssignment.newBuilder().setRequest(request).setPreviousId(site.getGranteeId()))
+        .build();
   }
 
   public static Command createSeal(long round) {
@@ -116,7 +118,7 @@ public final class Commands {
             nationalView.getBarredSitesList());
     open.putAllSuspendedSites(nationalView.getSuspendedSitesMap());
     open.setBaseVersion(nationalView.getBaseVersion());
-    open.setResumedRound(nationalView.getResumedRound());
+
     roster.getSites(regionId).forEach(site -> open.addChildren(createChild(site.id(), 1)));
     return forRound(nationalView.getRound()).setOpen(open).build();
   }

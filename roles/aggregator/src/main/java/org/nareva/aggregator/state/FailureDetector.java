@@ -14,6 +14,7 @@ import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.Silences;
 import org.nareva.config.Schedule;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.Phase;
 
 /**
  * Classifies a group's children by the messages that one leader has received from them. It reads no
@@ -44,6 +45,8 @@ public final class FailureDetector {
    * follower as its relay, a site is heard then, or once it has reset the connection.
    */
   private static final Duration RETRANSMISSION_MARGIN = Duration.ofSeconds(2);
+
+  private static final int ROUND_AGE_DIVISOR = 10;
 
   private static final long MAX_OWN_MARGIN_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MAX_COMMON_MARGIN_NANOS = Duration.ofSeconds(5).toNanos();
@@ -95,6 +98,9 @@ public final class FailureDetector {
   private long lastArrivalNanos;
   private long roundNumber;
   private long roundStartNanos;
+
+  /** The part of the round's age that precedes {@code roundStartNanos}, after a failover. */
+  private long inheritedAgeNanos;
 
   /** For a group with followers. */
   public FailureDetector(Tier tier, Schedule schedule, long nowNanos) {
@@ -154,7 +160,10 @@ public final class FailureDetector {
         !isConnected(child, nowNanos)
             || !report.getCheckIn().equals(child.report.getCheckIn())
             || report.hasCheckIn() != child.report.hasCheckIn()
-            || report.getFinishedRound() != child.report.getFinishedRound();
+            || report.getFinishedRound() != child.report.getFinishedRound()
+            || report.getBuiltRound() != child.report.getBuiltRound()
+            || report.getHasBlockedDisk() != child.report.getHasBlockedDisk()
+            || !report.getProgress().equals(child.report.getProgress());
     isNews |= recordActivity(childId, nowNanos);
     Duration interval =
         Comparators.min(
@@ -189,12 +198,21 @@ public final class FailureDetector {
             child -> new Contact(Duration.ofNanos(nowNanos - child.heardAtNanos), child.report)));
   }
 
+  /** Returns the time since the last message of each child that has sent one. */
+  public Map<String, Duration> getContactAges(long nowNanos) {
+    return Maps.transformValues(getContacts(nowNanos), Contact::age);
+  }
+
   /** Returns the silences for a successor, without the time in which no child was heard. */
   public Silences exportSilences(List<String> childIds, long nowNanos) {
     long endNanos =
         nowNanos - Math.max(0, nowNanos - lastMessageNanos - CONFIRMATION_DELAY.toNanos());
     Silences.Builder silences =
-        Silences.newBuilder().setRound(roundNumber).setChildrenHash(childIds.hashCode());
+        Silences.newBuilder()
+            .setRound(roundNumber)
+            .setChildrenHash(childIds.hashCode())
+            .setRoundAgeMillis(
+                TimeUnit.NANOSECONDS.toMillis(nowNanos - roundStartNanos + inheritedAgeNanos));
     for (String childId : childIds) {
       ChildState child = getChild(childId);
       silences.addUnheardMillis(
@@ -217,6 +235,7 @@ public final class FailureDetector {
       return;
     }
     roundNumber = silences.getRound();
+    inheritedAgeNanos = TimeUnit.MILLISECONDS.toNanos(silences.getRoundAgeMillis());
     for (int index = 0; index < childIds.size(); index++) {
       ChildState child = getChild(childIds.get(index));
       child.wasHeard = silences.getUnheardMillis(index) >= 0;
@@ -237,6 +256,7 @@ public final class FailureDetector {
     if (roundNumber != round.getNumber()) {
       roundNumber = round.getNumber();
       roundStartNanos = clock.getNowNanos();
+      inheritedAgeNanos = 0;
       states.forEach(this::startRound);
     }
     boolean isDerived = schedule.siteTimeout() == null;
@@ -248,7 +268,7 @@ public final class FailureDetector {
     for (int index = 0; index < states.size(); index++) {
       ChildState child = states.get(index);
       boolean mayBeStarting = isStartingUp && !child.wasHeard;
-      if (!isSilent(child, commonMarginNanos, clock)
+      if (!isSilent(child, computeTimeout(child, round, commonMarginNanos), clock)
           || (mayBeStarting && !clock.hasElapsed(lastArrivalNanos, ARRIVAL_TIMEOUT))) {
         continue;
       }
@@ -278,12 +298,25 @@ public final class FailureDetector {
     }
   }
 
-  private boolean isSilent(ChildState child, long commonMarginNanos, PolicyClock clock) {
+  /** A site that has trained for long is worth a longer wait. */
+  private Duration computeTimeout(ChildState child, Round round, long commonMarginNanos) {
     Duration timeout =
         getTimeout()
             .plusNanos(
                 Math.max(
                     commonMarginNanos, computeMarginNanos(child.delayNanos, MAX_OWN_MARGIN_NANOS)));
+    if (tier == Tier.NATIONAL
+        || schedule.siteTimeout() != null
+        || round.getPhase() != Phase.PHASE_COLLECTING) {
+      return timeout;
+    }
+    Duration roundAge =
+        Duration.ofNanos(child.silentSinceNanos - roundStartNanos + inheritedAgeNanos);
+    return Comparators.max(
+        timeout, Comparators.min(roundAge.dividedBy(ROUND_AGE_DIVISOR), ABSENCE_TIMEOUT));
+  }
+
+  private boolean isSilent(ChildState child, Duration timeout, PolicyClock clock) {
     if (child.suspectedAtNanos.isEmpty()) {
       if (!clock.hasElapsed(child.silentSinceNanos, timeout.minus(CONFIRMATION_DELAY))) {
         return false;

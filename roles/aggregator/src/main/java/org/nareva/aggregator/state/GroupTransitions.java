@@ -48,7 +48,7 @@ public final class GroupTransitions {
     requireFormatVersion(command.getFormatVersion());
     GroupState next =
         RecoveryTransitions.updateControlRevision(state, applyKind(tier, state, command));
-    return tier == Tier.NATIONAL ? PaidRounds.updateCount(state, next) : next;
+    return tier == Tier.NATIONAL ? PaidRounds.updateCount(state, next, command) : next;
   }
 
   private static GroupState applyKind(Tier tier, GroupState state, Command command) {
@@ -62,6 +62,7 @@ public final class GroupTransitions {
       case ANSWER -> ChildTransitions.recordAnswer(tier, state, command);
       case SET_SPEC ->
           ChildTransitions.recordCheckIns(setSpec(state, round, command.getSetSpec()), command);
+      case GRANT -> ChildTransitions.assignGrant(state, command);
       case RESERVE -> ChildTransitions.reserveOffer(tier, state, command);
       case RECORD_HEADERS -> SpendTransitions.recordHeaders(state, command.getRecordHeaders());
       case RECORD_LOST_ROUNDS ->
@@ -157,7 +158,9 @@ public final class GroupTransitions {
           .ifPresent(refusal -> entry.setAnswered(true).setRefusal(refusal));
       round.addChildren(entry);
     }
-    DeliveryFailures.copyRecords(base.getRound(), round, open.getResumedRound());
+    if (tier == Tier.REGIONAL) {
+      round.setWastedRounds(PaidRounds.getWastedRounds(base.getRound()));
+    }
     if (open.hasRefusal()) {
       // The group keeps the last model that it has.
       round = previous.hasModel() ? round.setModel(previous.getModel()) : round.clearModel();
@@ -175,7 +178,7 @@ public final class GroupTransitions {
   }
 
   /** Ends a regional round that the national tier has moved past. */
-  static GroupState supersedeRound(GroupState state, long nextRound) {
+  private static GroupState supersedeRound(GroupState state, long nextRound) {
     boolean sealed = state.getRound().getPhase() == Phase.PHASE_SEALED;
     return endRound(
         state,
@@ -256,6 +259,7 @@ public final class GroupTransitions {
 
   static GroupState endRound(GroupState state, long version, @Nullable Refusal refusal) {
     Round.Builder round = state.getRound().toBuilder().setPhase(Phase.PHASE_ENDED).clearKeySum();
+    boolean isRegional = state.getVersionsCount() == 0;
     RoundResult.Builder result =
         RoundResult.newBuilder().setRound(round.getNumber()).setVersion(version);
     if (refusal == null) {
@@ -263,10 +267,8 @@ public final class GroupTransitions {
     } else {
       round.setRefusal(refusal);
       result.setRefusal(refusal);
-      // The national tier may have accepted the summary. Entries before 0.4.0 count no child, so
-      // their results stay the same, here and below.
-      if (state.getRound().getPhase() == Phase.PHASE_SEALED
-          && round.getChildrenList().stream().anyMatch(Child::getIsCounted)) {
+      // The national tier may have accepted the summary.
+      if (state.getRound().getPhase() == Phase.PHASE_SEALED && isRegional) {
         result.setSiteCount(Rounds.countAcceptedSites(state.getRound()));
       }
     }
@@ -280,7 +282,8 @@ public final class GroupTransitions {
                 Reason.DEADLINE_MISSED,
                 child.getAnswered() ? "did not deliver before the seal" : "did not check in"));
       } else if (!child.getAccepted()
-          && child.getIsCounted()
+          && isRegional
+          && child.getCheckedInSiteCount() > 0
           && MISSING_SITE_REASONS.contains(result.getRefusal().getReason())) {
         result.putRefusedChildren(
             child.getId(),

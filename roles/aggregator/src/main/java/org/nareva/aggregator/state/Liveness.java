@@ -9,19 +9,11 @@ import org.nareva.protocol.v1.ChildReport;
  * A {@link FailureDetector}'s classification of a group's children.
  *
  * @param reports the latest report of each connected child
- * @param silentIds children that are awaited only if a region's 8 sites or the floor depend on them
- * @param absentIds the subset of {@code silentIds} that a region does not await even then
+ * @param silentIds children that are awaited only while the floor may depend on them
+ * @param absentIds the subset of {@code silentIds} that has been silent for 30 s
  */
 public record Liveness(
     Map<String, ChildReport> reports, Set<String> silentIds, Set<String> absentIds) {
-  /** Returns this classification of regions, with check-ins that count the sites on probation. */
-  Liveness includeProbation() {
-    return new Liveness(
-        Map.copyOf(Maps.transformValues(reports, CheckIns::includeProbation)),
-        silentIds,
-        absentIds);
-  }
-
   /** Returns an empty report for a child that is not connected. */
   ChildReport getReport(String childId) {
     return reports.getOrDefault(childId, ChildReport.getDefaultInstance());

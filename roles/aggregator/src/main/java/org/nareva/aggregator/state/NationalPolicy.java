@@ -7,7 +7,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
@@ -60,10 +59,6 @@ public final class NationalPolicy {
       return clock.hasElapsed(inPhaseSinceNanos, duration);
     }
 
-    Inputs includeProbation() {
-      return replaceLiveness(liveness.includeProbation());
-    }
-
     Inputs dropStaleCheckIns(GroupState state) {
       return state.getRecentRoundsCount() == 0
           ? this
@@ -93,15 +88,12 @@ public final class NationalPolicy {
     switch (round.getPhase()) {
       case PHASE_OPEN -> {
         actions.add(new Action.CollectKeys(round.getNumber()));
-        Inputs current = inputs.dropStaleCheckIns(state);
-        command =
-            reachesFloor(round, current) || !reachesFloor(round, current.includeProbation())
-                ? decideOpenRound(state, current)
-                : decideProbation(state, current);
+        command = decideOpenRound(state, inputs.dropStaleCheckIns(state));
       }
       case PHASE_COLLECTING, PHASE_DEADLINE_PASSED -> {
         actions.add(new Action.ConfirmKeys(round.getNumber()));
-        command = decideSeal(state, inputs);
+        var tally = new NationalTally(state, inputs, /* hasBlockedDisk= */ false);
+command = decideSeal(state, tally, inputs).map(next -> tally.isPaid ? next : next.toBuilder().setIsUnpaid(true).build());
       }
       case PHASE_SEALED -> {
         actions.add(new Action.Publish(round.getNumber()));
@@ -120,29 +112,6 @@ public final class NationalPolicy {
     Commands.createDeclines(round, inputs.liveness())
         .forEach(decline -> actions.add(new Action.Propose(decline)));
     return actions;
-  }
-
-  /**
-   * Returns whether the floor of the collecting {@code round} still depends on sites on {@link
-   * Probation}. A region counts such a site in its check-in from its delivery on. An accepted
-   * summary replaces the check-in, which can shrink or disappear afterwards.
-   */
-  public static boolean isAwaitingProbation(Round round, Liveness liveness) {
-    int floor = Rounds.parseSpec(round).getFloor();
-    ToIntFunction<Child> countIfOpened =
-        region ->
-            liveness.getReport(region.getId()).getCheckIn().getRound() == round.getNumber()
-                ? countWillingSites(region, round.getNumber(), floor, liveness)
-                : 0;
-    return round.getPhase() == Phase.PHASE_COLLECTING
-        && Rounds.sumChildren(round, Child::getCheckedInSiteCount) < floor
-        && Rounds.sumChildren(
-                round,
-                region ->
-                    region.getAccepted()
-                        ? region.getOffer().getHeadersCount()
-                        : countIfOpened.applyAsInt(region))
-            < floor;
   }
 
   /** Returns the round in progress, or else the next. */
@@ -209,26 +178,6 @@ public final class NationalPolicy {
       }
     }
     return totalCount;
-  }
-
-  private static boolean reachesFloor(Round round, Inputs inputs) {
-    int floor = selectFloor(round, inputs);
-    return countWillingSites(round, floor, inputs.liveness()) >= floor;
-  }
-
-  /** The spec counts the sites on probation, and the check-ins that accompany it do not. */
-  private static Optional<Command> decideProbation(GroupState state, Inputs inputs) {
-    int floor = selectFloor(state.getRound(), inputs.includeProbation());
-    return decideOpenRound(state, inputs.includeProbation())
-        .map(
-            command ->
-                command.hasSetSpec()
-                    ? command.toBuilder()
-                        .clearCheckedInSiteCounts()
-                        .addAllCheckedInSiteCounts(
-                            listSiteCounts(state.getRound(), floor, inputs.liveness()))
-                        .build()
-                    : command);
   }
 
   /** Returns the spec or the refusal of a round that opened without a spec. */
@@ -396,18 +345,16 @@ public final class NationalPolicy {
             .formatted(checkedIn, floor, exhaustedSiteCount, Roster.MIN_REGION_SITES));
   }
 
-  private static Optional<Command> decideSeal(GroupState state, Inputs inputs) {
+  private static Optional<Command> decideSeal(GroupState state, NationalTally tally, Inputs inputs) {
     Round round = state.getRound();
     long number = round.getNumber();
     Schedule schedule = inputs.getSchedule();
     int floor = Rounds.parseSpec(round).getFloor();
     int reachable =
-        isUnpaidProbation(state, inputs)
-            ? countWillingSites(round, floor, inputs.liveness().includeProbation())
-            : countReachableSites(round);
-    if (reachable < floor && !hasPendingProbation(round, floor, inputs.liveness())) {
+        tally.countPossibleSites(schedule);
+    if (reachable < floor) {
       return Optional.of(
-          Commands.createAbort(
+          Commands.createRefusal(
               number,
               Reason.BELOW_FLOOR,
               "at most %d sites can deliver; the floor is %d".formatted(reachable, floor)));
@@ -416,7 +363,7 @@ public final class NationalPolicy {
     int keyCount = Rounds.parseSpec(round).getRoundKeysCount();
     if (keyReport != null && keyReport.lostCount() > Math.max(0, keyCount - Roster.KEY_THRESHOLD)) {
       return Optional.of(
-          Commands.createAbort(
+          Commands.createRefusal(
               number,
               Reason.TOO_FEW_KEY_HOLDERS,
               "%d of the spec's %d keys are lost; %d are required"
@@ -439,25 +386,6 @@ public final class NationalPolicy {
   }
 
   /**
-   * Returns whether a site on probation may still deliver while the others lack the spec. Its
-   * delivery makes it count in the next round, even if this one cannot reach {@code floor}.
-   */
-  private static boolean hasPendingProbation(Round round, int floor, Liveness liveness) {
-    return isAwaitingProbation(round, liveness)
-        && countWillingSites(round, floor, liveness.includeProbation())
-            > countWillingSites(round, floor, liveness);
-  }
-
-  /** Returns whether the check-ins are complete and may end the round, since no site has paid. */
-  private static boolean isUnpaidProbation(GroupState state, Inputs inputs) {
-    Round round = state.getRound();
-    return isAwaitingProbation(round, inputs.liveness())
-        && hasAllCheckIns(round, round.getNumber(), inputs)
-        && round.getChildrenList().stream()
-            .noneMatch(region -> hasRecordedHeader(state, region, inputs.roster()));
-  }
-
-  /**
    * A region that has joined gets the longer timeout, since its sites may be training. One that may
    * have given a receipt has no timeout.
    */
@@ -469,7 +397,6 @@ public final class NationalPolicy {
     boolean hasWithdrawn =
         checkIn.getIsComplete()
             && checkIn.getSiteCount() == 0
-            && !checkIn.hasWithProbation()
             && checkIn.getRound() < state.getRound().getNumber();
     return Rounds.isUndecided(region)
         && (!(hasWithdrawn || failedIds.contains(region.getId()))
@@ -496,17 +423,9 @@ public final class NationalPolicy {
         : Optional.empty();
   }
 
-  /** Returns an upper bound on the number of sites that the round can still list. */
+  /** Returns an upper bound on the sites of a round that has no spec yet. */
   private static int countReachableSites(Round round) {
     return Rounds.sumChildren(
-        round,
-        region -> {
-          if (region.hasRefusal()) {
-            return 0;
-          }
-          return region.hasOffer()
-              ? region.getOffer().getHeadersCount()
-              : region.getRosterSiteCount();
-        });
+        round, region -> region.hasRefusal() ? 0 : region.getRosterSiteCount());
   }
 }

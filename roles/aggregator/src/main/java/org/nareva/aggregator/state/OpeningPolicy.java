@@ -55,7 +55,7 @@ public final class OpeningPolicy {
         || findFinishCause(state, roster).isPresent()) {
       return false;
     }
-    // A round without a spec cost nothing, and a site's delivery backoff is counted in rounds.
+    // A round without a spec cost nothing.
     int periodCount = state.getRound().getSpec().isEmpty() ? 1 : PaidRounds.getPeriodCount(state);
     Duration interval =
         Comparators.max(

@@ -2,14 +2,13 @@ package org.nareva.aggregator.state;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.aggregator.v1.WastedRounds;
 import org.nareva.config.Roster;
 import org.nareva.documents.SiteHeader;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
-import org.nareva.protocol.v1.Spec;
 
 /** The rules that keep sites from paying for rounds that cannot produce a served version. */
 public final class PaidRounds {
@@ -51,7 +50,7 @@ public final class PaidRounds {
   }
 
   /** Returns {@code after} with its count of paid rounds that produced no served version. */
-  static GroupState updateCount(GroupState before, GroupState after) {
+  static GroupState updateCount(GroupState before, GroupState after, Command command) {
     int count = after.getUnservedPaidRounds();
     Round round = after.getRound();
     if (after.getRecovery().getWitnessed().getCount()
@@ -61,7 +60,7 @@ public final class PaidRounds {
         && round.hasRefusal()
         && round.getRefusal().getReason() != Reason.INTEGRITY_FAILURE // These have their own limit.
         && !round.getSpec().isEmpty()
-        && !isUnpaidProbation(after)) {
+        && (!command.getIsUnpaid() || hasRecordedHeader(after))) {
       count++;
     }
     return count == after.getUnservedPaidRounds()
@@ -69,13 +68,23 @@ public final class PaidRounds {
         : after.toBuilder().setUnservedPaidRounds(count).build();
   }
 
-  /** Returns whether the spec counts on sites on {@link Probation}, and no header was recorded. */
-  private static boolean isUnpaidProbation(GroupState state) {
-    Round round = state.getRound();
-    Spec spec = Rounds.parseSpec(round);
-    int countedSiteCount = Rounds.sumChildren(round, Child::getCheckedInSiteCount);
-    return countedSiteCount < Math.min(spec.getCheckedIn(), spec.getFloor())
-        && state.getHighestHeadersMap().values().stream()
-            .noneMatch(header -> SiteHeader.parse(header).getRound() == round.getNumber());
+  /** Returns whether the national tier has recorded a site's release in its current round. */
+  static boolean hasRecordedHeader(GroupState state) {
+    return state.getHighestHeadersMap().values().stream()
+        .anyMatch(header -> SiteHeader.parse(header).getRound() == state.getRound().getNumber());
+  }
+
+  /** Returns a region's wasted rounds, including its current {@code round} once that has ended. */
+  public static WastedRounds getWastedRounds(Round round) {
+    if (Rounds.isInProgress(round) || !GrantPolicy.hasGrants(round)) {
+      return round.getWastedRounds();
+    }
+    return round.hasRefusal()
+        ? WastedRounds.newBuilder()
+            .setCount(round.getWastedRounds().getCount() + 1)
+            .setLastRound(round.getNumber())
+            .setSummarySize(PayloadSizes.estimateSummary(round))
+            .build()
+        : WastedRounds.getDefaultInstance();
   }
 }

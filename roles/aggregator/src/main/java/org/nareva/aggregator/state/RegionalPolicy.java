@@ -1,15 +1,13 @@
 package org.nareva.aggregator.state;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.nareva.aggregator.v1.Child;
@@ -17,28 +15,33 @@ import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.config.Member;
 import org.nareva.config.Roster;
+import org.nareva.config.Schedule;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
+import org.nareva.protocol.v1.RoundDirective;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Spec;
 
 /** Decides what a regional leader does next. It affects progress only, never safety. */
 public final class RegionalPolicy {
-  /** From this period on, waiting for a silent site normally delays no opening. */
-  private static final Duration LONG_PERIOD = FailureDetector.ABSENCE_TIMEOUT.multipliedBy(2);
-
   /**
    * What the leader knows beyond the replicated state.
    *
    * @param nationalView the newest view received from the national tier
    * @param isLate whether that round had its spec before this leader subscribed
+   * @param directive the newest directive received from the national tier
    */
   public record Inputs(
-      Roster roster, String regionId, RoundView nationalView, boolean isLate, Liveness liveness) {}
+      Roster roster,
+      String regionId,
+      RoundView nationalView,
+      boolean isLate,
+      RoundDirective directive,
+      Liveness liveness) {}
 
   private RegionalPolicy() {}
 
@@ -78,12 +81,6 @@ public final class RegionalPolicy {
             .toBuilder();
     builder.getOpenBuilder().setIsLate(inputs.isLate());
     var state = GroupTransitions.INITIAL_STATE.toBuilder().setRound(previous).build();
-    Round ended =
-        Rounds.isInProgress(previous)
-            ? GroupTransitions.supersedeRound(state, builder.getRound()).getRound()
-            : previous;
-    DeliveryFailures.markPaidFailures(
-        ended, builder.getRound(), builder.getOpenBuilder(), inputs.liveness());
     Command open = builder.build();
     Round opened = GroupTransitions.apply(Tier.REGIONAL, state, open).getRound();
     return decideSpec(opened, inputs).map(spec -> Commands.attachSpec(open, spec)).orElse(open);
@@ -92,28 +89,19 @@ public final class RegionalPolicy {
   /** Returns what the region tells the national tier with each heartbeat. */
   public static ChildReport createReport(Round round, Inputs inputs) {
     boolean isOpen = round.getPhase() == Phase.PHASE_OPEN;
-    Set<String> probationIds = DeliveryFailures.findProbationIds(round, inputs.liveness());
-    // The national tier ends a probation once too few of its sites remain in the round.
     Set<String> refusedIds =
         round.getChildrenList().stream()
-            .filter(site -> site.hasRefusal() && (isOpen || probationIds.contains(site.getId())))
+            .filter(site -> isOpen && site.hasRefusal())
             .map(Child::getId)
             .collect(Collectors.toSet());
-    Set<String> uncountedIds =
-        DeliveryFailures.findUncountedSites(round, inputs.liveness()).keySet();
     CheckIn.Builder checkIn = CheckIn.newBuilder();
-    CheckIn.Builder withProbation = CheckIn.newBuilder();
     boolean isComplete = true;
     for (Member site : inputs.roster().getSites(inputs.regionId())) {
       if (!refusedIds.contains(site.id()) && Rounds.findExclusion(round, site.id()).isEmpty()) {
         ChildReport report = inputs.liveness().getReport(site.id());
-        boolean isWilling =
-            report.getCheckIn().getSiteCount() > 0 || Probation.hasPassed(round, site.id());
-        if (isWilling && !uncountedIds.contains(site.id()) && !needsUpgrade(report, inputs)) {
-          CheckIns.addSite(withProbation, report.getCheckIn());
-          if (!probationIds.contains(site.id())) {
-            CheckIns.addSite(checkIn, report.getCheckIn());
-          }
+        boolean isWilling = report.getCheckIn().getSiteCount() > 0;
+        if (isWilling) {
+          CheckIns.addSite(checkIn, report.getCheckIn());
         }
         // An open round may have new terms, so an unwilling site answers by declining it.
         isComplete &=
@@ -121,9 +109,6 @@ public final class RegionalPolicy {
                 || (report.hasCheckIn() && !isOpen)
                 || inputs.liveness().silentIds().contains(site.id());
       }
-    }
-    if (withProbation.getSiteCount() > checkIn.getSiteCount()) {
-      checkIn.setWithProbation(withProbation);
     }
     ChildReport.Builder report = ChildReport.newBuilder().setCheckIn(checkIn);
     report
@@ -134,6 +119,7 @@ public final class RegionalPolicy {
     if (round.hasRefusal()) {
       report.setFinishedRound(round.getNumber()).setRefusal(round.getRefusal());
     }
+report.setProgress(GrantPolicy.createProgress(round, inputs.liveness()));
     return report.build();
   }
 
@@ -152,16 +138,6 @@ public final class RegionalPolicy {
         .build();
   }
 
-  /**
-   * Returns the refusal to commit for a summary of round {@code number} that met {@code refusal}.
-   * {@link DeliveryFailures} counts ROUND_CLOSED as a late summary, which is wrong after an abort.
-   */
-  public static Refusal selectSummaryRefusal(long number, Refusal refusal, RoundView national) {
-    return refusal.getReason() == Reason.ROUND_CLOSED
-        ? national.getAbortedRoundsOrDefault(number, refusal)
-        : refusal;
-  }
-
   /** An ended round needs no model, but sites recover their spend only once it is committed. */
   private static Action decideOpening(Round previous, Inputs inputs) {
     RoundView national = inputs.nationalView();
@@ -169,7 +145,7 @@ public final class RegionalPolicy {
     if (Rounds.isInProgress(previous)
         && !previous.getSpec().isEmpty()
         && national.containsOmittedRounds(number)) {
-      // The opening would end a sealed round as delivered, and any other as this region's failure.
+      // The opening would end a sealed round as delivered.
       Reason reason =
           national.getOmittedRoundsOrThrow(number) == Reason.BELOW_FLOOR
               ? Reason.BELOW_FLOOR
@@ -179,10 +155,7 @@ public final class RegionalPolicy {
           RefusedException.createRefusal(
               isSealed ? Reason.ROUND_CLOSED : reason,
               "the national round ended without this region's summary");
-      return new Action.Propose(
-          Commands.forRound(number)
-              .setRefuse(selectSummaryRefusal(number, refusal, national))
-              .build());
+      return new Action.Propose(Commands.forRound(number).setRefuse(refusal).build());
     }
     if (national.getPhase() != Phase.PHASE_ENDED) {
       return new Action.FetchModelAndOpen(national.getRound(), national.getModel());
@@ -215,13 +188,10 @@ public final class RegionalPolicy {
               "the round has roster %d, but this region has roster %d"
                   .formatted(round.getRosterVersion(), inputs.roster().getVersion())));
     }
-    Map<String, String> uncounted = isOpen ? findUncountedSites(round, inputs) : Map.of();
-    Set<String> absentIds = getAbsentIds(round, inputs);
-    int possibleCount =
-        !isOpen && Probation.isAwaitingDeliveries(round)
-            ? Probation.countPossibleSites(round, absentIds)
-            : Rounds.countAcceptedSites(round)
-                + countUndecided(round, Sets.union(absentIds, uncounted.keySet()));
+    Set<String> unwillingIds = isOpen ? findSitesAboveFloor(inputs) : Set.of();
+    int awaitedCount =
+        countUndecided(round, Sets.union(selectOmissibleIds(round, inputs), unwillingIds));
+    int possibleCount = Rounds.countAcceptedSites(round) + awaitedCount;
     if (possibleCount < Roster.MIN_REGION_SITES) {
       return Optional.of(
           Commands.createRefusal(
@@ -229,14 +199,15 @@ public final class RegionalPolicy {
               Reason.REGION_TOO_SMALL,
               "at most %d sites can deliver; %d are required"
                       .formatted(possibleCount, Roster.MIN_REGION_SITES)
-                  + uncounted.values().stream().findFirst().map(cause -> "; " + cause).orElse("")));
+                  + unwillingIds.stream()
+                      .sorted()
+                      .findFirst()
+                      .map(id -> "; the min_sites of " + id + " is above the floor")
+                      .orElse("")));
     }
     boolean deadlinePassed = nationalPhase == Phase.PHASE_DEADLINE_PASSED;
     if (round.getPhase() == Phase.PHASE_COLLECTING) {
-      boolean isComplete =
-          countUndecided(round, inputs.liveness().silentIds()) == 0
-              && !needsSilentSites(round, possibleCount, inputs);
-      return isComplete || deadlinePassed
+      return awaitedCount == 0 || deadlinePassed
           ? Optional.of(Commands.createSeal(number))
           : Optional.empty();
     }
@@ -253,120 +224,85 @@ public final class RegionalPolicy {
     return round.getRosterVersion() < inputs.roster().getVersion();
   }
 
-  /** A region that hears no site may be the one that is cut off, so it keeps its paid releases. */
-  private static Set<String> getAbsentIds(Round round, Inputs inputs) {
-    List<Child> sites = round.getChildrenList();
-    return sites.stream().anyMatch(Child::hasOffer)
-            && sites.stream().map(Child::getId).allMatch(inputs.liveness().silentIds()::contains)
-        ? Set.of()
-        : inputs.liveness().absentIds();
-  }
-
-  /** Maps each site whose check-in does not count for the national spec to the cause. */
-  private static Map<String, String> findUncountedSites(Round round, Inputs inputs) {
-    Map<String, String> causes = new TreeMap<>();
-    DeliveryFailures.findUncountedSites(round, inputs.liveness())
-        .forEach(
-            (id, retryRound) ->
-                causes.put(
-                    id,
-                    "%s repeatedly paid for a release that was not delivered, and counts again in round %d or after 'nareva resume'"
-                        .formatted(id, retryRound)));
-    for (Map.Entry<String, ChildReport> site : inputs.liveness().reports().entrySet()) {
-      if (needsUpgrade(site.getValue(), inputs)) {
-        causes.put(site.getKey(), site.getKey() + " needs an upgrade for privacy.wide_sums");
-      }
+  /** Returns the sites that the round no longer awaits. Only the national tier knows the floor. */
+  private static Set<String> selectOmissibleIds(Round round, Inputs inputs) {
+    Liveness liveness = inputs.liveness();
+    if (inputs.roster().getSettings().schedule().siteTimeout() != null) {
+      // A region that hears no site may be the one that is cut off, so it keeps its paid releases.
+      boolean isIsolated =
+          round.getChildrenList().stream()
+              .map(Child::getId)
+              .allMatch(liveness.silentIds()::contains);
+      return isIsolated && GrantPolicy.hasGrants(round) ? Set.of() : liveness.absentIds();
     }
-    ByteString spec = Probation.getNationalSpec(inputs.nationalView());
-    if (!spec.isEmpty()) {
-      int floor = Rounds.parseCommitted(Spec.parser(), spec).getFloor();
-      inputs
-          .liveness()
-          .reports()
-          .forEach(
-              (id, report) -> {
-                if (CheckIns.countWillingSites(report.getCheckIn(), floor)
-                    < report.getCheckIn().getSiteCount()) {
-                  causes.put(id, "the min_sites of %s is above the floor %d".formatted(id, floor));
-                }
-              });
+    if (getNationalPhase(round, inputs) == Phase.PHASE_OPEN) {
+      return liveness.absentIds();
     }
-    return causes;
+    if (inputs.directive().getRound() != round.getNumber()) {
+      return Set.of();
+    }
+    return switch (inputs.directive().getSealRule()) {
+      case SEAL_WITHOUT_SILENT_SITES -> liveness.silentIds();
+      case SEAL_WITHOUT_ABSENT_SITES -> liveness.absentIds();
+      case SEAL_WITH_ALL_SITES, UNRECOGNIZED -> Set.of();
+    };
   }
 
-  /** Such a site checks in under its earlier roster, and would decline after others have paid. */
-  private static boolean needsUpgrade(ChildReport site, Inputs inputs) {
-    return inputs.roster().getSettings().wideSums()
-        && site.hasCheckIn()
-        && !site.getSupportsWideSums();
+  /**
+   * Returns the checked-in sites whose own {@code min_sites} is above the national spec's floor.
+   */
+  private static Set<String> findSitesAboveFloor(Inputs inputs) {
+    ByteString spec = inputs.nationalView().getSpec();
+    if (spec.isEmpty()) {
+      return Set.of();
+    }
+    int floor = Rounds.parseCommitted(Spec.parser(), spec).getFloor();
+    return Maps.filterValues(
+            inputs.liveness().reports(),
+            site ->
+                CheckIns.countWillingSites(site.getCheckIn(), floor)
+                    < site.getCheckIn().getSiteCount())
+        .keySet();
   }
 
-  /** No site must pay in a region that cannot deliver 8. */
+  /** No site trains in a region that lacks 8 willing ones. */
   private static Optional<Command> decideSpec(Round round, Inputs inputs) {
-    ByteString spec = Probation.getNationalSpec(inputs.nationalView());
+    ByteString spec = inputs.nationalView().getSpec();
     if (getNationalPhase(round, inputs) != Phase.PHASE_COLLECTING
         || spec.isEmpty()
         || hasOlderRoster(round, inputs)) {
       return Optional.empty();
     }
-    Set<String> uncountedIds = findUncountedSites(round, inputs).keySet();
+    Set<String> unwillingIds = findSitesAboveFloor(inputs);
     Predicate<Child> isWilling =
         site ->
             !site.hasRefusal()
-                && !uncountedIds.contains(site.getId())
+                && !unwillingIds.contains(site.getId())
                 && inputs.liveness().getReport(site.getId()).getCheckIn().getSiteCount() > 0;
     List<Integer> siteCounts =
-        round.getChildrenList().stream()
-            .map(site -> isWilling.test(site) && !DeliveryFailures.isOnProbation(site) ? 1 : 0)
-            .toList();
-    int countedCount = Collections.frequency(siteCounts, 1);
-    int willingCount = Rounds.sumChildren(round, site -> isWilling.test(site) ? 1 : 0);
-    boolean isForAll =
-        !inputs.nationalView().getSpec().isEmpty() && countedCount >= Roster.MIN_REGION_SITES;
-    boolean isForProbation =
-        willingCount > countedCount
-            && willingCount >= Roster.MIN_REGION_SITES
-            && (countedCount >= Roster.MIN_REGION_SITES
-                || createReport(round, inputs).getCheckIn().getIsComplete());
-    // A site that gets the spec late or never must not be charged with a failure.
-    return isForAll || isForProbation
+        round.getChildrenList().stream().map(site -> isWilling.test(site) ? 1 : 0).toList();
+    return Collections.frequency(siteCounts, 1) >= Roster.MIN_REGION_SITES
         ? Optional.of(
             Commands.createSpec(round.getNumber(), spec).toBuilder()
                 .addAllCheckedInSiteCounts(siteCounts)
-                .setTracksDeliveries(isForAll)
                 .build())
         : Optional.empty();
   }
 
-  /**
-   * Returns whether the accepted sites are fewer than 8, or than this region's proportional share
-   * of the floor. The round reaches its floor if the regions that do not fail deliver that share.
-   */
-  private static boolean needsSilentSites(Round round, int possibleCount, Inputs inputs) {
-    long acceptedCount = Rounds.countAcceptedSites(round);
-    Spec spec = Rounds.parseSpec(round);
-    int remainingCount = spec.getCheckedIn() - countDispensableSites(spec, inputs);
-    return acceptedCount < possibleCount
-        && (acceptedCount < Roster.MIN_REGION_SITES
-            || acceptedCount * remainingCount < (long) possibleCount * spec.getFloor());
+  /** Returns whether the national tier still collects under the spec of the regional round. */
+  public static boolean mayOfferSpec(Round round, RoundView nationalView) {
+    return nationalView.getPhase() == Phase.PHASE_COLLECTING
+        && nationalView.getSpec().equals(round.getSpec());
   }
 
-  /**
-   * Returns the most sites without which the round can reach its floor: any, or under a short
-   * period those of one other region. A sealed list cannot grow once they fail.
-   */
-  private static int countDispensableSites(Spec spec, Inputs inputs) {
-    Roster roster = inputs.roster();
-    int spareCount = spec.getCheckedIn() - spec.getFloor();
-    if (roster.getSettings().schedule().period().compareTo(LONG_PERIOD) >= 0) {
-      return spareCount;
-    }
-    return roster.getRegionIds().stream()
-        .filter(id -> !id.equals(inputs.regionId()))
-        .mapToInt(id -> roster.getSites(id).size())
-        .filter(siteCount -> siteCount <= spareCount)
-        .max()
-        .orElse(0);
+  /** Returns the trial upload that must precede the next check-in, unless it has passed. */
+  public static Optional<Action.UploadTrial> findDueTrial(Round round, long passedRound) {
+    return Optional.of(PaidRounds.getWastedRounds(round))
+        .filter(
+            wasted ->
+                wasted.getCount() >= Schedule.MAX_WASTED_RELEASES
+                    && wasted.getLastRound() > passedRound)
+        .map(Action.UploadTrial::new);
   }
 
   private static int countUndecided(Round round, Set<String> excludedIds) {

@@ -52,7 +52,7 @@ public final class Rounds {
 
   /** Returns {@code view} with what {@code state} holds for the child {@code childId}. */
   public static RoundView addChildFields(RoundView view, GroupState state, String childId) {
-    RoundView.Builder result = view.toBuilder().setResumedRound(state.getRetryAfterRound());
+    RoundView.Builder result = view.toBuilder();
     result.setLastLostRound(LostReceipts.getLastLostRound(state));
     Optional.ofNullable(state.getHighestHeadersMap().get(childId))
         .ifPresent(result::setHighestHeader);
@@ -71,10 +71,6 @@ public final class Rounds {
                       ended.hasRefusal()
                           ? ended.getRefusal().getReason()
                           : Reason.DEADLINE_MISSED));
-      state.getRecentRoundsList().stream()
-          .filter(
-              ended -> ended.getRefusal().getIsAbort() && !ended.containsRefusedChildren(childId))
-          .forEach(ended -> result.putAbortedRounds(ended.getRound(), ended.getRefusal()));
     }
     return result.build();
   }

@@ -52,6 +52,11 @@ public final class TransferHandlers {
             response ->
                 uploads.openStream(
                     authorizer.requireChildAtLeader(), response, /* isCopy= */ false)));
+    var trials = new TrialUploads(replica);
+    binder.bindMethod(
+        AggregatorGrpc.getUploadTrialMethod(),
+        ServerCalls.asyncClientStreamingCall(
+            response -> trials.openStream(authorizer.requireChildAtLeader(), response)));
     if (replica.tier == Tier.NATIONAL) {
       binder.bindMethod(
           marshaller.attachTo(AggregatorGrpc.getUploadCopyMethod()),

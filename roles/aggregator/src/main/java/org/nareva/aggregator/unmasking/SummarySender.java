@@ -9,12 +9,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
-import java.time.Duration;
 import java.util.Optional;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.signing.SummarySignatures;
 import org.nareva.aggregator.state.Commands;
-import org.nareva.aggregator.state.RegionalPolicy;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.transfers.RunningSum;
 import org.nareva.aggregator.v1.Child;
@@ -22,23 +20,17 @@ import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
-import org.nareva.client.RoundSubscription;
 import org.nareva.documents.RoundSpec;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Offer;
-import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaSignature;
-import org.nareva.protocol.v1.RoundView;
 import org.nareva.storage.BlobId;
 
 /** Writes a sealed region's summary and delivers it to the national tier. */
 public final class SummarySender {
   /** It is not fsynced, since any leader can write it again. */
   private static final String FILE_NAME = "summary.tmp";
-
-  /** The view that says why a round closed can arrive after the upload's refusal. */
-  private static final Duration VIEW_TIMEOUT = Duration.ofSeconds(2);
 
   private final LocalReplica replica;
   private final GroupClient national;
@@ -50,8 +42,7 @@ public final class SummarySender {
     this.sum = sum;
   }
 
-  public void deliverSummary(long number, RoundSubscription subscription)
-      throws IOException, InterruptedException {
+  public void deliverSummary(long number) throws IOException, InterruptedException {
     Round round = replica.getRound();
     Rounds.requireSealed(round, number);
     Path file = replica.config.getDataDirectory().resolve(FILE_NAME);
@@ -80,15 +71,7 @@ public final class SummarySender {
           file);
       outcome.setConfirmDelivery(Commands.MARKER);
     } catch (RefusedException e) {
-      RoundView view =
-          subscription.awaitView(
-              next ->
-                  e.getReason() != Reason.ROUND_CLOSED
-                      || next.getRound() > number
-                      || (next.getRound() == number
-                          && next.getPhaseValue() >= Phase.PHASE_SEALED_VALUE),
-              VIEW_TIMEOUT);
-      outcome.setRefuse(RegionalPolicy.selectSummaryRefusal(number, e.getRefusal(), view));
+      outcome.setRefuse(e.getRefusal());
     } finally {
       deleteFile(file);
     }

@@ -1,16 +1,14 @@
 package org.nareva.aggregator.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.serving.FileCache;
+import org.nareva.aggregator.v1.Round;
 import org.nareva.config.Settings;
 import org.nareva.privacy.Calibration;
-import org.opentest4j.MultipleFailuresError;
 
 class LeaderStepsTest {
   private static final int HEADER_SIZE = 64 << 10;
@@ -24,9 +22,6 @@ class LeaderStepsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the required free space does not grow with the region's site count",
-      withExceptions = MultipleFailuresError.class)
   void diskThatPassesItsProbeCanStoreThePayloadsOfFortySites() {
     int dimension = 1_000_000;
     int siteCount = 40;
@@ -35,9 +30,20 @@ class LeaderStepsTest {
             dimension, siteCount, siteCount, Settings.DEFAULT_BUDGET.getAllowance());
     long payloadSize = (long) dimension * calibration.uploadBits() / Byte.SIZE;
 
-    long requiredSize = LeaderSteps.computeRequiredSize(dimension);
+    long requiredSize =
+        LeaderSteps.computePayloadSpace(Round.getDefaultInstance(), dimension, siteCount, 0);
 
-    assertThat(requiredSize).isGreaterThan(Calibration.MIN_FLOOR * payloadSize);
-    assertSoftly(softly -> softly.assertThat(requiredSize).isGreaterThan(siteCount * payloadSize));
+    assertThat(requiredSize).isGreaterThan(siteCount * payloadSize);
+  }
+
+  @Test
+  void spareFilesCountAsAllocatedSpace() {
+    long requiredSize =
+        LeaderSteps.computePayloadSpace(Round.getDefaultInstance(), 1_000_000, 40, 0);
+
+    assertThat(
+            LeaderSteps.computePayloadSpace(
+                Round.getDefaultInstance(), 1_000_000, 40, requiredSize))
+        .isZero();
   }
 }

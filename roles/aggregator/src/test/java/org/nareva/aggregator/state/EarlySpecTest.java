@@ -201,20 +201,7 @@ class EarlySpecTest {
     assertThat(getCheckedInCount()).isEqualTo(50);
   }
 
-  /** The last region has checked in ahead for round 2, and never opens it. */
-  @Test
-  @ExpectedToFail(
-      value = "the spec relies on check-ins that were made before the opening",
-      withExceptions = MultipleFailuresError.class)
-  void regionWhoseDisksHangAfterItsCheckInIsNotCounted() {
-    openNextRound();
-    reportCounts(40, 10, 10);
-    setOpenedRound("region-2", 1);
 
-    applyProposals(Duration.ofSeconds(3));
-
-    assertSoftly(softly -> softly.assertThat(getCheckedInCount()).isEqualTo(50));
-  }
 
   @Test
   void omittedRegionsCountOnceTheyHaveOpenedTheRound() {

@@ -321,163 +321,47 @@ class NationalPolicyTest {
     assertThat(getProposals(decideActions(ZERO))).noneMatch(Command::hasSetSpec);
   }
 
-  @Test
-  void floorThatNeedsASiteOnProbationAwaitsItsDelivery() {
-    openProbation();
-    assertThat(isAwaitingProbation()).isTrue();
-    assertThat(getProposals(decideActions(ZERO))).isEmpty();
 
-    editCheckIn("c0", checkIn -> checkIn.setSiteCount(8).clearWithProbation());
 
-    assertThat(isAwaitingProbation()).isFalse();
-  }
 
-  @Test
-  void probationDoesNotResumeOnceTheSummaryOfItsRegionIsAccepted() {
-    openProbation();
-    editCheckIn("c0", checkIn -> checkIn.setSiteCount(8).clearWithProbation());
-    national.deliver(0, 8);
 
-    editCheckIn("c0", checkIn -> checkIn.setSiteCount(7));
-    assertThat(isAwaitingProbation()).isFalse();
 
-    reports.remove("c0");
-    assertThat(isAwaitingProbation()).isFalse();
-  }
 
-  @Test
-  void earlyRefusalIsAnAbortOnlyForTheRegionsThatDidNotFail() {
+
+
+
+
+
+
+
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 1"})
+  void refusedRoundCountsAsPaidOnlyAfterAGrant(boolean hasGrants, int expectedCount) {
     openAndReport(true, 10, 10);
     national.apply(getOnlyProposal(decideActions(ZERO)).toBuilder());
     national.recordAnswer(0, createRegionRefusal());
+    var progress = RegionProgress.newBuilder().setRound(1).setHasGrants(hasGrants);
+    reports.put("c0", reports.get("c0").toBuilder().setProgress(progress).build());
 
     national.apply(getOnlyProposal(decideActions(ZERO)).toBuilder());
-
-    assertThat(listAbortedRounds("c0")).isEmpty();
-    assertThat(listAbortedRounds("c1")).containsExactly(1L);
-  }
-
-  @Test
-  void refusalAtTheDeadlineIsNoAbort() {
-    openAndReport(true, 10, 10);
-    national.apply(getOnlyProposal(decideActions(ZERO)).toBuilder());
-    national.deliver(0, 10);
-
-    national.apply(getOnlyProposal(decideActions(DEADLINE)).toBuilder());
-    national.apply(getOnlyProposal(decideActions(DEADLINE, GRACE)).toBuilder());
-
-    assertThat(national.getRound().getRefusal().getReason()).isEqualTo(Reason.BELOW_FLOOR);
-    assertThat(listAbortedRounds("c1")).isEmpty();
-  }
-
-  @Test
-  void unpaidProbationEndsOnceItsSiteHasDeclined() {
-    openProbation();
-
-    editCheckIn("c0", CheckIn.Builder::clearWithProbation);
-
-    assertProposesRefusal(decideActions(ZERO), Reason.BELOW_FLOOR);
-  }
-
-  @Test
-  void unpaidProbationDoesNotCountAsAPaidRound() {
-    openProbation();
-    editCheckIn("c0", CheckIn.Builder::clearWithProbation);
-    assertThat(isAwaitingProbation()).isTrue();
-
-    national.apply(getOnlyProposal(decideActions(ZERO)).toBuilder());
-
-    assertThat(national.getRound().getRefusal().getReason()).isEqualTo(Reason.BELOW_FLOOR);
-    assertThat(national.state.getUnservedPaidRounds()).isZero();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0, 0", "1, 1"})
-  void expiredProbationCountsOnlyWithARecordedHeader(int headerCount, int expectedCount) {
-    openProbation();
-    Header header = Header.newBuilder().setSiteId("site").setRound(1).build();
-    Signed signed = Signed.newBuilder().setBody(header.toByteString()).build();
-    var batch =
-        HeaderBatch.newBuilder()
-            .setRound(1)
-            .addAllHeaders(Collections.nCopies(headerCount, signed));
-    national.apply(Commands.forRound(1).setRecordHeaders(batch));
-
-    national.apply(getOnlyProposal(decideActions(DEADLINE)).toBuilder());
-    national.apply(getOnlyProposal(decideActions(DEADLINE, GRACE)).toBuilder());
 
     assertThat(national.getRound().getRefusal().getReason()).isEqualTo(Reason.BELOW_FLOOR);
     assertThat(national.state.getUnservedPaidRounds()).isEqualTo(expectedCount);
   }
 
-  @Test
-  void ordinarySpecCountsAsPaidWithoutARecordedHeader() {
-    openAndReport(true, 10, 10);
-    national.apply(getOnlyProposal(decideActions(ZERO)).toBuilder());
-    national.recordAnswer(0, createRegionRefusal());
 
-    national.apply(getOnlyProposal(decideActions(ZERO)).toBuilder());
 
-    assertThat(national.state.getUnservedPaidRounds()).isOne();
-  }
 
-  @Test
-  void probationBelowTheFloorLastsWhileOneOfItsSitesMayDeliver() {
-    openAndReport(true, 7, 7);
-    CheckIn withProbation = CheckIn.newBuilder().setSiteCount(8).build();
-    editCheckIn("c0", checkIn -> checkIn.setWithProbation(withProbation));
-    editCheckIn("c1", checkIn -> checkIn.setWithProbation(withProbation));
-    national.apply(getOnlyProposal(decideActions(ZERO)).toBuilder());
 
-    editCheckIn("c1", CheckIn.Builder::clearWithProbation);
-    assertThat(getProposals(decideActions(ZERO))).isEmpty();
 
-    Command.Builder decline = Commands.forChild(1, "c1");
-    decline.getAnswerBuilder().getRefusalBuilder().setReason(Reason.REGION_TOO_SMALL);
-    national.apply(decline);
-    assertThat(getProposals(decideActions(ZERO))).isEmpty();
-    assertThat(isAwaitingProbation()).isTrue();
 
-    editCheckIn("c0", checkIn -> checkIn.setSiteCount(8).clearWithProbation());
-    assertProposesRefusal(decideActions(ZERO), Reason.BELOW_FLOOR);
-  }
 
-  @Test
-  void floorThatCanSpareASiteOnProbationDoesNotCountIt() {
-    openAndReport(true, 8, 10);
-    editCheckIn("c0", checkIn -> checkIn.setWithProbation(CheckIn.newBuilder().setSiteCount(10)));
 
-    national.apply(getOnlyProposal(decideActions(ZERO)).toBuilder());
-    reports.clear();
 
-    assertThat(Rounds.parseSpec(national.getRound()).getCheckedIn()).isEqualTo(18);
-    assertThat(isAwaitingProbation()).isFalse();
-  }
 
-  private Set<Long> listAbortedRounds(String regionId) {
-    return Rounds.addChildFields(Rounds.createView(national.getRound()), national.state, regionId)
-        .getAbortedRoundsMap()
-        .keySet();
-  }
 
-  private void openProbation() {
-    openAndReport(true, 7, 10);
-    editCheckIn("c0", checkIn -> checkIn.setWithProbation(CheckIn.newBuilder().setSiteCount(8)));
-    national.apply(getOnlyProposal(decideActions(ZERO)).toBuilder());
-    assertThat(Rounds.parseSpec(national.getRound()).getCheckedIn()).isEqualTo(18);
-  }
 
-  private boolean isAwaitingProbation() {
-    return NationalPolicy.isAwaitingProbation(
-        national.getRound(), new Liveness(reports, Set.of(), Set.of()));
-  }
-
-  private void editCheckIn(String regionId, UnaryOperator<CheckIn.Builder> edit) {
-    ChildReport report = reports.get(regionId);
-    reports.put(
-        regionId,
-        report.toBuilder().setCheckIn(edit.apply(report.getCheckIn().toBuilder())).build());
-  }
 
   private void openAndRefuse(long round) {
     national.apply(national.createOpen(round, 2));

@@ -1,31 +1,22 @@
 package org.nareva.aggregator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.aggregator.state.TestRoster.assertProposesRefusal;
 import static org.nareva.aggregator.state.TestRoster.getProposals;
 
 import com.google.protobuf.ByteString;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.v1.ChildAnswer;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Open;
-import org.nareva.config.FederationFile;
-import org.nareva.config.Provisioner;
 import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.protocol.RefusedException;
@@ -34,9 +25,9 @@ import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
+import org.nareva.protocol.v1.RoundDirective;
 import org.nareva.protocol.v1.RoundView;
-import org.nareva.protocol.v1.Spec;
-import org.opentest4j.MultipleFailuresError;
+import org.nareva.protocol.v1.SealRule;
 
 class RegionalPolicyTest {
   private static final ByteString SPEC = TestGroup.createSpec(8);
@@ -84,31 +75,6 @@ class RegionalPolicyTest {
     view.setRound(2).addBarredSites("region-0-site-0");
     region.apply(RegionalPolicy.createOpening(region.getRound(), createInputs(view)).toBuilder());
     assertThat(region.getRound().getPhase()).isEqualTo(Phase.PHASE_OPEN);
-  }
-
-  @Test
-  void siteThatCannotReadARosterWithWideSumsIsNotCounted(@TempDir Path directory)
-      throws IOException {
-    Path file =
-        Files.writeString(
-            directory.resolve("f.toml"),
-            "name = 'test'\nprivacy.unit = 'patient'\nregions = [{ id = 'region-0', sites = 8 }]");
-    Roster wideRoster =
-        Provisioner.create(FederationFile.load(file), directory.resolve("federation"))
-            .loadOperator()
-            .getRoster();
-    IntStream.range(0, 7).forEach(index -> checkIn("region-0-site-" + index, 1));
-    reports.replaceAll((_, report) -> report.toBuilder().setSupportsWideSums(true).build());
-    checkIn("region-0-site-7", 1);
-    var liveness = new Liveness(reports, Set.of(), Set.of());
-    RoundView view = createView(Phase.PHASE_COLLECTING).build();
-    var inputs = new RegionalPolicy.Inputs(wideRoster, "region-0", view, false, liveness);
-
-    region.apply(RegionalPolicy.createOpening(region.getRound(), inputs).toBuilder());
-
-    assertThat(region.getRound().getPhase()).isEqualTo(Phase.PHASE_OPEN);
-    assertThat(RegionalPolicy.createReport(region.getRound(), inputs).getCheckIn().getSiteCount())
-        .isEqualTo(7);
   }
 
   @Test
@@ -188,15 +154,6 @@ class RegionalPolicyTest {
         .containsExactly(Commands.createSeal(1));
   }
 
-  @ParameterizedTest
-  @CsvSource({"34, 23, 0", "34, 25, 1", "100, 70, 1"})
-  void silentSiteIsAwaitedIfTheFloorWouldNeedItWithoutAnotherRegion(
-      int checkedInCount, int floor, int expectedSealCount, @TempDir Path directory) {
-    Roster shortPeriod = new TestRoster(directory, SHORT_SCHEDULE).roster;
-
-    assertThat(decideWithSilentSite(shortPeriod, checkedInCount, floor)).hasSize(expectedSealCount);
-  }
-
   @Test
   void acceptedSiteStillCountsWhenSilent() {
     deliverEightOfNine();
@@ -242,56 +199,6 @@ class RegionalPolicyTest {
     assertThat(report.getRefusal().getReason()).isEqualTo(Reason.REGION_TOO_SMALL);
   }
 
-  @Test
-  void silentSiteIsAwaitedForTheFloorUnderAShortPeriod(@TempDir Path directory) {
-    List<Command> proposals =
-        decideWithSilentSite(new TestRoster(directory, SHORT_SCHEDULE).roster, 34, 23);
-
-    assertThat(proposals).doesNotContain(Commands.createSeal(1));
-  }
-
-  /** This region's 8 delivered sites and one other region's 10 would miss the floor of 19. */
-  @Test
-  void silentSiteIsAwaitedIfTheFloorWouldNeedItWithoutTwoRegions(@TempDir Path directory) {
-    Roster fourRegions = new TestRoster(directory, Schedule.DEFAULT, List.of(9, 10, 10, 10)).roster;
-
-    List<Command> proposals = decideWithSilentSite(fourRegions, 39, 19);
-
-    assertThat(proposals).doesNotContain(Commands.createSeal(1));
-  }
-
-  /** The other region can lose nine sites, although the floor cannot spare all of it. */
-  @Test
-  void silentSiteIsAwaitedIfTheFloorWouldNeedItWithoutSomeSitesOfAnotherRegion(
-      @TempDir Path directory) {
-    Roster twoRegions = new TestRoster(directory, Schedule.DEFAULT, List.of(9, 20)).roster;
-
-    assertThat(decideWithSilentSite(twoRegions, 29, 20)).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "under a short period, a region's share allows for the loss of only one other region",
-      withExceptions = MultipleFailuresError.class)
-  void silentSiteIsAwaitedForTwoRegionsUnderAShortPeriod(@TempDir Path directory) {
-    Roster fourRegions = new TestRoster(directory, SHORT_SCHEDULE, List.of(9, 10, 10, 10)).roster;
-
-    List<Command> proposals = decideWithSilentSite(fourRegions, 39, 19);
-
-    assertSoftly(softly -> softly.assertThat(proposals).doesNotContain(Commands.createSeal(1)));
-  }
-
-  private List<Command> decideWithSilentSite(Roster currentRoster, int checkedInCount, int floor) {
-    region.apply(region.createOpen(1, 9));
-    Spec spec = Spec.newBuilder().setCheckedIn(checkedInCount).setFloor(floor).build();
-    region.apply(Commands.createSpec(1, spec.toByteString()).toBuilder());
-    IntStream.range(0, 8).forEach(index -> region.deliver(index, 1));
-    var liveness = new Liveness(reports, Set.of("c8"), Set.of());
-    RoundView view = createView(Phase.PHASE_COLLECTING).build();
-    var inputs = new RegionalPolicy.Inputs(currentRoster, "region-0", view, false, liveness);
-    return getProposals(RegionalPolicy.decide(region.getRound(), inputs));
-  }
-
   private void openAndCheckIn(int siteCount, int checkedInCount) {
     region.apply(region.createOpen(1, siteCount));
     for (int index = 0; index < checkedInCount; index++) {
@@ -313,7 +220,16 @@ class RegionalPolicyTest {
   private RegionalPolicy.Inputs createInputs(
       RoundView.Builder nationalView, String... silentSites) {
     var liveness = new Liveness(reports, Set.of(silentSites), Set.of(silentSites));
-    return new RegionalPolicy.Inputs(roster, "region-0", nationalView.build(), false, liveness);
+    return new RegionalPolicy.Inputs(
+        roster,
+        "region-0",
+        nationalView.build(),
+        false,
+        RoundDirective.newBuilder()
+            .setRound(1)
+            .setSealRule(SealRule.SEAL_WITHOUT_SILENT_SITES)
+            .build(),
+        liveness);
   }
 
   private void checkIn(String siteId, int siteCount) {

@@ -10,13 +10,14 @@ import org.nareva.protocol.v1.Header;
  * @param lastEntry the newest entry of the highest round
  * @param closedRound the last round that closed without a release after a reconciliation, or 0
  * @param lastDoubt the newest doubt, whether or not it is resolved
+ * @param undeliveredCount the releases that were drawn since the last one with a receipt
  */
 public record LedgerState(
     long totalSpent,
     @Nullable LedgerEntry lastEntry,
     long closedRound,
-    @Nullable SpendDoubt lastDoubt) {
-  public static final LedgerState EMPTY = new LedgerState(0, null, 0, null);
+    @Nullable SpendDoubt lastDoubt, int undeliveredCount) {
+  public static final LedgerState EMPTY = new LedgerState(0, null, 0, null, 0);
 
   /** Returns the highest round with a release, or 0. */
   public long getLastRound() {
@@ -68,18 +69,18 @@ public record LedgerState(
   /** Returns the state after {@code entry} is added, or replaced by a copy with a receipt. */
   public LedgerState withEntry(LedgerEntry entry) {
     Header header = entry.getHeader();
+boolean isNewRelease = entry.origin() == LedgerEntry.Origin.DRAWN && header.getRound() > getLastRound();
     return new LedgerState(
         Math.max(totalSpent, header.getTotalSpent()),
         header.getRound() >= getLastRound() ? entry : lastEntry,
-        closedRound,
-        lastDoubt);
+        closedRound, lastDoubt, entry.receipt() != null ? 0 : undeliveredCount + (isNewRelease ? 1 : 0));
   }
 
   public LedgerState withClosedRound(long round) {
-    return new LedgerState(totalSpent, lastEntry, round, lastDoubt);
+    return new LedgerState(totalSpent, lastEntry, round, lastDoubt, undeliveredCount);
   }
 
   public LedgerState withDoubt(SpendDoubt doubt) {
-    return new LedgerState(totalSpent, lastEntry, closedRound, doubt);
+    return new LedgerState(totalSpent, lastEntry, closedRound, doubt, undeliveredCount);
   }
 }

@@ -19,7 +19,10 @@ public record ReleaseSchedule(
   /** Several times slower than one core builds a release. */
   private static final int VALUES_BUILT_PER_SECOND = 4_000_000;
 
-  public static ReleaseSchedule create(Duration duration, int dimension) {
+  /** Covers a round trip, a regional commit and the ledger's commit. */
+private static final Duration GRANT_LEAD_TIME = Duration.ofMillis(750);
+
+public static ReleaseSchedule create(Duration duration, int dimension) {
     Duration buildTime =
         Comparators.min(
             duration.dividedBy(4),
@@ -42,5 +45,15 @@ public record ReleaseSchedule(
 
   public boolean fitsRound(Duration roundAge, Duration deadline) {
     return roundAge.compareTo(getLatestStart(deadline)) <= 0;
+  }
+
+  /** Returns when the site asks for its grant. */
+  public Duration getGrantTime() {
+    return duration.minus(Comparators.min(GRANT_LEAD_TIME, duration.dividedBy(2)));
+  }
+
+  /** Returns the time that a release has to upload, less a quarter for the model's download. */
+  public Duration getTrialTimeout(Duration deadline) {
+    return Comparators.max(deadline.minus(duration).multipliedBy(3).dividedBy(4), deadline.dividedBy(8));
   }
 }

@@ -1,5 +1,8 @@
 package org.nareva.bench.node;
 
+import org.nareva.protocol.v1.GrantRequest;
+import java.time.Duration;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -93,7 +96,16 @@ final class DropoutUpstream implements Upstream {
   }
 
   @Override
-  public Receipt deliver(Offer offer, Path payload) throws IOException, InterruptedException {
+  public long requestGrant(GrantRequest request) throws InterruptedException {
+    return delegate.requestGrant(request);
+  }
+
+  @Override
+  public boolean uploadTrial(long size, Duration timeout) throws InterruptedException {
+    return delegate.uploadTrial(size, timeout);
+  }
+
+  @Override public Receipt deliver(Offer offer, Path payload) throws IOException, InterruptedException {
     Optional<Dropout.Phase> phase = dropoutByRound.apply(offer.getRound());
     if (phase.isEmpty()) {
       return delegate.deliver(offer, payload);

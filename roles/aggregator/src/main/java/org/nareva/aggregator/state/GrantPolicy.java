@@ -1,0 +1,168 @@
+package org.nareva.aggregator.state;
+
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.config.Roster;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.GrantRequest;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RegionProgress;
+
+/**
+ * Decides whether a site may pay now. The national leader gives each region a lease while the round
+ * can reach its floor, and a region turns it into grants while it can reach its 8 sites.
+ *
+ * <p>Both expire {@link #MAX_EVIDENCE_AGE} after the oldest message that they rely on. A delayed
+ * message or a silent node therefore stops the payments without anyone having to report it.
+ */
+public final class GrantPolicy {
+  /** Leaves 0.2 s of the promised 2 s for the site's ledger. */
+  public static final Duration MAX_EVIDENCE_AGE = Duration.ofMillis(1800);
+
+  /** By then, a process that has paid under its last grant has normally reserved its release. */
+  private static final Duration REASSIGNMENT_DELAY = Duration.ofSeconds(4);
+
+  /**
+   * What a regional leader knows beyond the replicated state.
+   *
+   * @param lease the remaining part of the national lease for the round
+   * @param denial why {@code lease} may not be positive
+   * @param contactAges the time since each child's last message
+   * @param otherGrantAge the time since another process of the site may last have had a grant
+   */
+  public record Inputs(
+      Duration lease,
+      String denial,
+      boolean hasBlockedDisk,
+      Liveness liveness,
+      Map<String, Duration> contactAges,
+      Duration otherGrantAge) {}
+
+  private GrantPolicy() {}
+
+  /**
+   * Returns the remaining time within which the site may pay, once it is the committed grantee.
+   *
+   * @throws RefusedException ROUND_NOT_READY if the site should ask again
+   */
+  public static Duration decideGrant(
+      Round round, String siteId, GrantRequest request, Inputs inputs) {
+    Child requester = requireGrantable(round, siteId, request);
+    if (inputs.otherGrantAge().compareTo(REASSIGNMENT_DELAY) < 0) {
+      throw createDenial("another process of " + requester.getId() + " has the grant");
+    }
+    if (inputs.hasBlockedDisk()) {
+      throw createDenial("the region's disks are hung, full or failing");
+    }
+    if (!inputs.lease().isPositive()) {
+      throw createDenial(inputs.denial());
+    }
+    boolean needsPayloads = round.getWastedRounds().getCount() > 0;
+    Map<String, Integer> siteCounts = new HashMap<>();
+    for (Child site : round.getChildrenList()) {
+      if (isLive(round, site, inputs.liveness())
+          && (!needsPayloads || hasPayload(round, site, inputs.liveness()))) {
+        siteCounts.put(site.getId(), 1);
+      }
+    }
+    Duration validity =
+        computeValidity(
+            Roster.MIN_REGION_SITES - Rounds.countAcceptedSites(round),
+            siteCounts,
+            inputs.contactAges());
+    if (!validity.isPositive()) {
+      throw createDenial("fewer than 8 sites of the region can deliver now");
+    }
+    return Comparators.min(validity, inputs.lease());
+  }
+
+  /** Returns the site's entry, unless nothing can make it pay in the requested round any more. */
+  static Child requireGrantable(Round round, String siteId, GrantRequest request) {
+    Rounds.requireCollecting(round, request.getRound());
+    Child site = Rounds.getChild(round, siteId);
+    if (request.getProcessId() == 0) {
+      throw new RefusedException(Reason.MALFORMED, "the request has no process_id");
+    }
+    if (site.hasOffer()) {
+      throw new RefusedException(
+          Reason.CONFLICTING_HEADER,
+          siteId + " already has a release in round " + round.getNumber());
+    }
+    if (site.hasRefusal()) {
+      throw new RefusedException(site.getRefusal());
+    }
+    return site;
+  }
+
+  /** Returns the counts that a region reports to the national tier. */
+  static RegionProgress createProgress(Round round, Liveness liveness) {
+    int acceptedCount = Rounds.countAcceptedSites(round);
+    boolean isSealed = Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED);
+    ToIntFunction<Predicate<Child>> countSites =
+        condition ->
+            acceptedCount
+                + Rounds.sumChildren(
+                    round,
+                    site -> !isSealed && Rounds.isUndecided(site) && condition.test(site) ? 1 : 0);
+    return RegionProgress.newBuilder()
+        .setRound(round.getNumber())
+        .setAcceptedSiteCount(acceptedCount)
+        .setBuiltSiteCount(
+            countSites.applyAsInt(
+                site -> isLive(round, site, liveness) && hasPayload(round, site, liveness)))
+        .setLiveSiteCount(countSites.applyAsInt(site -> isLive(round, site, liveness)))
+        .setPresentSiteCount(
+            countSites.applyAsInt(site -> !liveness.absentIds().contains(site.getId())))
+        .setPossibleSiteCount(countSites.applyAsInt(_ -> true))
+        .setHasGrants(hasGrants(round))
+        .build();
+  }
+
+  /** Returns whether a site may have paid in the regional {@code round}. */
+  static boolean hasGrants(Round round) {
+    return round.getChildrenList().stream()
+        .anyMatch(site -> site.getGranteeId() != 0 || site.hasOffer());
+  }
+
+  /**
+   * Returns how long the most recently heard children still show that {@code requiredCount} sites
+   * can deliver. The result is not positive if they do not.
+   */
+  static Duration computeValidity(
+      int requiredCount, Map<String, Integer> siteCounts, Map<String, Duration> contactAges) {
+    Function<String, Duration> getAge = id -> contactAges.getOrDefault(id, MAX_EVIDENCE_AGE);
+    int missingCount = requiredCount;
+    Duration oldestAge = Duration.ZERO;
+    for (String id : siteCounts.keySet().stream().sorted(Comparator.comparing(getAge)).toList()) {
+      if (missingCount > 0) {
+        missingCount -= siteCounts.getOrDefault(id, 0);
+        oldestAge = getAge.apply(id);
+      }
+    }
+    return missingCount > 0 ? Duration.ZERO : MAX_EVIDENCE_AGE.minus(oldestAge);
+  }
+
+  private static boolean isLive(Round round, Child site, Liveness liveness) {
+    return Rounds.isUndecided(site)
+        && liveness.reports().containsKey(site.getId())
+        && !liveness.silentIds().contains(site.getId())
+        && liveness.getReport(site.getId()).getFinishedRound() != round.getNumber();
+  }
+
+  private static boolean hasPayload(Round round, Child site, Liveness liveness) {
+    return site.hasOffer() || liveness.getReport(site.getId()).getBuiltRound() == round.getNumber();
+  }
+
+  private static RefusedException createDenial(String cause) {
+    return new RefusedException(Reason.ROUND_NOT_READY, "no grant, because " + cause);
+  }
+}

@@ -1,0 +1,168 @@
+package org.nareva.aggregator.state;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntUnaryOperator;
+import java.util.function.ToIntFunction;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.config.Roster;
+import org.nareva.config.Schedule;
+import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.RegionProgress;
+import org.nareva.protocol.v1.RoundDirective;
+import org.nareva.protocol.v1.SealRule;
+
+/**
+ * The national leader's counts of a collecting round, from which it directs the regions: whether
+ * their sites may pay, and without which sites they may seal. Immutable.
+ */
+public final class NationalTally {
+  /** The last grant leaves this fraction of the deadline to upload. */
+  private static final int UPLOAD_TIME_DIVISOR = 16;
+
+  private final long roundNumber;
+  private final int floor;
+
+  /** The sites in accepted summaries. */
+  private final int deliveredCount;
+
+  /** The regions that have neither delivered nor dropped out. A count below 8 is 0. */
+  private final Map<String, RegionProgress> pendingRegions = new HashMap<>();
+
+  /** Whether any site may have paid, as far as the national leader knows. */
+final boolean isPaid;
+
+  /** After a wasted round, a live site is no evidence that it will have a payload. */
+  private final boolean needsPayloads;
+
+  private final long lastGrantNanos;
+  private final Optional<String> denial;
+
+  public NationalTally(GroupState state, NationalPolicy.Inputs inputs, boolean hasBlockedDisk) {
+    Round round = state.getRound();
+    roundNumber = round.getNumber();
+    floor = Rounds.parseSpec(round).getFloor();
+    deliveredCount = Rounds.countAcceptedSites(round);
+    for (Child region : round.getChildrenList()) {
+      ChildReport report = inputs.liveness().getReport(region.getId());
+      boolean hasDeclined = report.getFinishedRound() == roundNumber && report.hasRefusal();
+      if (Rounds.isUndecided(region) && !hasDeclined) {
+        pendingRegions.put(region.getId(), readProgress(region, report, roundNumber));
+      }
+    }
+    isPaid =
+        inputs.liveness().reports().values().stream().map(ChildReport::getProgress).anyMatch(region -> region.getRound() == roundNumber && region.getHasGrants())
+            || deliveredCount > 0
+            || PaidRounds.hasRecordedHeader(state);
+    needsPayloads = state.getUnservedPaidRounds() > 0;
+    Duration deadline = inputs.getSchedule().deadline();
+    lastGrantNanos =
+        inputs.openedAtNanos() + deadline.minus(deadline.dividedBy(UPLOAD_TIME_DIVISOR)).toNanos();
+    if (round.getPhase() != Phase.PHASE_COLLECTING) {
+      denial = Optional.of("the national tier is not collecting");
+    } else if (hasBlockedDisk) {
+      denial = Optional.of("the national disks are hung, full or failing");
+    } else if (!PaidRounds.confirmsSpec(round, inputs.keyReport())) {
+      denial = Optional.of("fewer than 5 key holders have confirmed their round keys");
+    } else {
+      denial = Optional.empty();
+    }
+  }
+
+  /**
+   * Returns the directive for {@code regionId}, whose lease counts from {@code nowNanos}.
+   *
+   * @param contactAges the time since each region's last message
+   */
+  public RoundDirective createDirective(
+      String regionId, Map<String, Duration> contactAges, long nowNanos) {
+    var directive =
+        RoundDirective.newBuilder().setRound(roundNumber).setSealRule(selectSealRule(regionId));
+    if (denial.isPresent()) {
+      return directive.setDenial(denial.get()).build();
+    }
+    if (!pendingRegions.containsKey(regionId)) {
+      return directive.setDenial("the national tier has closed this region's list").build();
+    }
+    Duration remainingTime = Duration.ofNanos(lastGrantNanos - nowNanos);
+    if (!remainingTime.isPositive()) {
+      return directive.setDenial("the deadline leaves no time to upload").build();
+    }
+    Duration validity =
+        GrantPolicy.computeValidity(
+            floor - deliveredCount,
+            Maps.transformValues(
+                pendingRegions,
+                region -> needsPayloads ? region.getBuiltSiteCount() : region.getLiveSiteCount()),
+            contactAges);
+    return validity.isPositive()
+        ? directive.setLeaseMillis(Comparators.min(validity, remainingTime).toMillis()).build()
+        : directive
+            .setDenial("fewer sites than the floor of " + floor + " can deliver now")
+            .build();
+  }
+
+  /**
+   * Returns an upper bound on the sites that the round can still list. Absent sites count only if
+   * the regions await them.
+   */
+  int countPossibleSites(Schedule schedule) {
+    return countSites(
+        isPaid && schedule.siteTimeout() == null
+            ? RegionProgress::getPossibleSiteCount
+            : RegionProgress::getPresentSiteCount);
+  }
+
+  /**
+   * A sealed list cannot grow. So a region gives up its silent sites at once only if the receipts
+   * reach the floor even after the loss of any other region that the round could survive.
+   */
+  private SealRule selectSealRule(String regionId) {
+    int receiptCount = countSites(RegionProgress::getAcceptedSiteCount);
+    if (receiptCount < floor) {
+      return isPaid ? SealRule.SEAL_WITH_ALL_SITES : SealRule.SEAL_WITHOUT_ABSENT_SITES;
+    }
+    int possibleCount = countSites(RegionProgress::getPossibleSiteCount);
+    boolean hasMargin =
+        Maps.filterKeys(pendingRegions, id -> !id.equals(regionId)).values().stream()
+            .allMatch(
+                lost ->
+                    receiptCount - lost.getAcceptedSiteCount() >= floor
+                        || possibleCount - lost.getPossibleSiteCount() < floor);
+    return hasMargin ? SealRule.SEAL_WITHOUT_SILENT_SITES : SealRule.SEAL_WITHOUT_ABSENT_SITES;
+  }
+
+  private int countSites(ToIntFunction<RegionProgress> counter) {
+    return deliveredCount + pendingRegions.values().stream().mapToInt(counter).sum();
+  }
+
+  /** A region without a report for the round may still deliver all its sites, but has none now. */
+  private static RegionProgress readProgress(Child region, ChildReport report, long roundNumber) {
+    int maxCount =
+        region.hasOffer() ? region.getOffer().getHeadersCount() : region.getRosterSiteCount();
+    IntUnaryOperator limit =
+        count -> count < Roster.MIN_REGION_SITES ? 0 : Math.min(count, maxCount);
+    RegionProgress reported = report.getProgress();
+    if (reported.getRound() != roundNumber) {
+      return RegionProgress.newBuilder()
+          .setPresentSiteCount(maxCount)
+          .setPossibleSiteCount(maxCount)
+          .build();
+    }
+    IntUnaryOperator limitUsable = report.getHasBlockedDisk() ? _ -> 0 : limit;
+    return reported.toBuilder()
+        .setAcceptedSiteCount(limitUsable.applyAsInt(reported.getAcceptedSiteCount()))
+        .setBuiltSiteCount(limitUsable.applyAsInt(reported.getBuiltSiteCount()))
+        .setLiveSiteCount(limitUsable.applyAsInt(reported.getLiveSiteCount()))
+        .setPresentSiteCount(limit.applyAsInt(reported.getPresentSiteCount()))
+        .setPossibleSiteCount(limit.applyAsInt(reported.getPossibleSiteCount()))
+        .build();
+  }
+}

@@ -1,0 +1,153 @@
+package org.nareva.aggregator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+/** A region of exactly 8 sites, in which c0 asks for a grant. */
+class GrantPolicyTest {
+  private final TestGroup region = new TestGroup(Tier.REGIONAL);
+  private final Map<String, ChildReport> reports = new HashMap<>();
+  private final Map<String, Duration> contactAges = new HashMap<>();
+  private Duration lease = GrantPolicy.MAX_EVIDENCE_AGE;
+  private Duration otherGrantAge = Duration.ofDays(1);
+  private boolean hasBlockedDisk;
+
+  @BeforeEach
+  void openRound() {
+    region.openWithSpec(region.getRound().getNumber() + 1, 8, 8);
+    for (Child site : region.getRound().getChildrenList()) {
+      reports.put(site.getId(), ChildReport.getDefaultInstance());
+      contactAges.put(site.getId(), Duration.ZERO);
+    }
+  }
+
+  @Test
+  void grantEndsWithTheLeaseOrTheEighthSitesEvidence() {
+    lease = Duration.ofMillis(900);
+    assertThat(decideGrant()).isEqualTo(lease);
+
+    contactAges.put("c7", Duration.ofMillis(1500));
+    assertThat(decideGrant()).isEqualTo(Duration.ofMillis(300));
+
+    contactAges.put("c7", GrantPolicy.MAX_EVIDENCE_AGE);
+    assertRefused(Reason.ROUND_NOT_READY);
+  }
+
+  @Test
+  void acceptedSiteCountsWithoutContact() {
+    region.deliver(7, 1);
+    reports.remove("c7");
+    contactAges.remove("c7");
+
+    assertThat(decideGrant()).isPositive();
+  }
+
+  @Test
+  void declineCountsBeforeItIsCommitted() {
+    reports.put("c7", ChildReport.newBuilder().setFinishedRound(1).build());
+
+    assertRefused(Reason.ROUND_NOT_READY);
+  }
+
+  @Test
+  void expiredLeaseGivesNoGrant() {
+    lease = Duration.ZERO;
+
+    assertRefused(Reason.ROUND_NOT_READY);
+  }
+
+  @Test
+  void blockedDiskGivesNoGrant() {
+    hasBlockedDisk = true;
+
+    assertRefused(Reason.ROUND_NOT_READY);
+  }
+
+  @Test
+  void closedListGivesNoGrant() {
+    region.apply(Commands.createSeal(1).toBuilder());
+
+    assertRefused(Reason.ROUND_CLOSED);
+  }
+
+  @Test
+  void onlyOneOfTwoConcurrentProcessesBecomesTheGrantee() {
+    Child site = region.getRound().getChildren(0);
+    region.apply(Commands.createGrant(site, createRequest(1)).toBuilder());
+
+    region.assertRefused(Commands.createGrant(site, createRequest(2)).toBuilder(), Reason.ROUND_NOT_READY);
+  }
+
+  @Test
+  void restartedProcessGetsAnUnusedGrantOnceItHasLongExpired() {
+    otherGrantAge = GrantPolicy.MAX_EVIDENCE_AGE;
+    assertRefused(Reason.ROUND_NOT_READY);
+
+    otherGrantAge = Duration.ofSeconds(4);
+    assertThat(decideGrant()).isPositive();
+
+    region.deliver(0, 1);
+    assertRefused(Reason.CONFLICTING_HEADER);
+  }
+
+  @Test
+  void afterAWastedRoundEightSitesMustHaveTheirPayloads() {
+    wasteRound();
+    openRound();
+    reports.replaceAll((id, report) -> report.toBuilder().setBuiltRound(id.equals("c7") ? 1 : 2).build());
+    assertRefused(Reason.ROUND_NOT_READY);
+
+    reports.put("c7", ChildReport.newBuilder().setBuiltRound(2).build());
+
+    assertThat(decideGrant()).isPositive();
+  }
+
+  @Test
+  void secondWastedRoundAndEachLaterOneRequireATrial() {
+    wasteRound();
+    assertThat(RegionalPolicy.findDueTrial(region.getRound(), 0)).isEmpty();
+    openRound();
+    wasteRound();
+    assertThat(RegionalPolicy.findDueTrial(region.getRound(), 0)).isPresent();
+    assertThat(RegionalPolicy.findDueTrial(region.getRound(), 2)).isEmpty();
+
+    openRound();
+    wasteRound();
+
+    assertThat(RegionalPolicy.findDueTrial(region.getRound(), 2)).isPresent();
+  }
+
+  @Test
+  void unpaidRoundKeepsTheCountAndADeliveredOneClearsIt() {
+    wasteRound();
+    openRound();
+    region.apply(Commands.createSeal(2).toBuilder());
+    openRound();
+    assertThat(region.getRound().getWastedRounds().getCount()).isOne();
+
+    IntStream.range(0, 8).forEach(index -> region.deliver(index, 1));
+    region.apply(Commands.createSeal(3).toBuilder());
+    region.apply(Commands.forRound(3).setConfirmDelivery(Commands.MARKER));
+
+    assertThat(PaidRounds.getWastedRounds(region.getRound()).getCount()).isZero();
+  }
+
+  private void wasteRound() {
+    region.apply(Commands.createGrant(region.getRound().getChildren(0), createRequest(1)).toBuilder());
+    region.apply(Commands.createSeal(region.getRound().getNumber()).toBuilder());
+  }
+
+  private GrantRequest createRequest(long processId) {
+    return GrantRequest.newBuilder().setRound(region.getRound().getNumber()).setProcessId(processId).build();
+  }
+
+  private void assertRefused(Reason expected) {
+    assertThatExceptionOfType(RefusedException.class).isThrownBy(this::decideGrant).extracting(RefusedException::getReason).isEqualTo(expected);
+  }
+
+  private Duration decideGrant() {
+    var liveness = new Liveness(reports, Set.of(), Set.of());
+    return GrantPolicy.decideGrant(
+        region.getRound(), "c0", createRequest(1), new GrantPolicy.Inputs(lease, "", hasBlockedDisk, liveness, contactAges, otherGrantAge));
+  }
+}

@@ -1,0 +1,70 @@
+package org.nareva.site;
+
+import java.util.Optional;
+import org.nareva.protocol.v1.Header;
+import org.nareva.site.ledger.LedgerState;
+import org.slf4j.LoggerFactory;
+import org.nareva.site.ledger.LedgerEntry;
+import org.jspecify.annotations.Nullable;
+import org.nareva.config.Settings;
+import org.nareva.site.release.ReleaseSchedule;
+import org.slf4j.Logger;
+import java.time.Duration;
+
+/**
+ * Keeps a site whose last 2 paid releases got no receipt out of rounds, until it has uploaded as
+ * many random bytes in the time that a release has. That costs no budget. Thread-safe.
+ */
+final class TrialUpload {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TrialUpload.class);
+
+  /** A trial on a working link usually ends within this time, so that the site misses no round. */
+  private static final Duration FIRST_TRIAL_WAIT = Duration.ofSeconds(1);
+
+  /** The round of the last release before the last trial that passed. */
+  private volatile long passedRound;
+
+  private volatile @Nullable Thread thread;
+
+  boolean isPending(LedgerState ledger) {
+    return SiteStateMachine.needsTrialUpload(ledger, passedRound);
+  }
+
+  /** Starts the trials if they are pending, once the last release can get no receipt any more. */
+  void startIfPending(SiteContext site) throws InterruptedException {
+    LedgerState ledger = site.ledger().getLastKnownState();
+    LedgerEntry entry = ledger.lastEntry();
+    if (entry != null
+        && findRunningThread().isEmpty()
+        && isPending(ledger)
+        && SiteStateMachine.isClosed(ledger.getLastRound(), site.subscription().getView())) {
+      Thread started =
+          Thread.ofVirtual().name(site.config().getSelf().id() + "-trial-upload").start(() -> runTrials(site, entry.getHeader()));
+      thread = started;
+      started.join(FIRST_TRIAL_WAIT);
+    }
+  }
+
+  /** Returns the thread of the trials until one has passed. An interrupt ends it. */
+  Optional<Thread> findRunningThread() {
+    return Optional.ofNullable(thread).filter(Thread::isAlive);
+  }
+
+  private void runTrials(SiteContext site, Header header) {
+    try {
+      while (true) {
+        Settings settings = site.config().getRoster().getSettings();
+        Duration timeout =
+            ReleaseSchedule.create(site.training().getDuration(), settings.dimension()).getTrialTimeout(settings.schedule().deadline());
+        if (site.upstream().uploadTrial(Math.max(1, header.getPayload().getSize()), timeout)) {
+          LOGGER.info("{} passed its trial upload, and checks in again", header.getSiteId());
+          passedRound = header.getRound();
+          return;
+        }
+        Thread.sleep(settings.schedule().getTrialInterval());
+      }
+    } catch (InterruptedException _) {
+      // The node is stopping.
+    }
+  }
+}
