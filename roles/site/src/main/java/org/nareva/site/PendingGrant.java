@@ -1,15 +1,15 @@
 package org.nareva.site;
 
-import java.util.concurrent.FutureTask;
-import org.nareva.client.Upstream;
+import com.google.common.base.Throwables;
+import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import org.nareva.protocol.v1.GrantRequest;
-import java.util.concurrent.TimeoutException;
-import java.util.Objects;
-import com.google.common.base.Throwables;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.time.Duration;
+import java.util.concurrent.TimeoutException;
+import org.nareva.client.Upstream;
+import org.nareva.protocol.v1.GrantRequest;
 
 /**
  * A site's request for the grant of one release. It is sent at a fixed time of the {@link
@@ -29,7 +29,8 @@ final class PendingGrant implements AutoCloseable {
 
   /** Returns whether the site may pay now. */
   boolean isValid() {
-    return expiryNanos.state() == Future.State.SUCCESS && System.nanoTime() - expiryNanos.resultNow() < 0;
+    return expiryNanos.state() == Future.State.SUCCESS
+        && System.nanoTime() - expiryNanos.resultNow() < 0;
   }
 
   /**

@@ -6,8 +6,8 @@ public enum Readiness {
   /** The trainer failed in a round under the patient unit, and has not passed a trial since. */
   TRAINER_FAILED,
   /** The last 2 paid releases got no receipt, and no trial upload has passed since. */
-TRIAL_UPLOAD_PENDING,
-/** The public training duration does not fit the roster's deadline. */
+  TRIAL_UPLOAD_PENDING,
+  /** The public training duration does not fit the roster's deadline. */
   DURATION_TOO_LONG,
   /** The data directory fails or blocks writes, or lacks the space for a round's files. */
   STORAGE_UNAVAILABLE,

@@ -111,8 +111,8 @@ final class RoundWorker implements Runnable {
       site.storageMonitor().probeStorage(); // A repaired site joins this round.
     }
     SpendRecovery.reconcileLedger(site, round);
-site.trialUpload().startIfPending(site);
-site.updateCheckIn();
+    site.trialUpload().startIfPending(site);
+    site.updateCheckIn();
     while (true) {
       checkInterrupt();
       RoundView view = site.subscription().getView();
@@ -134,8 +134,13 @@ site.updateCheckIn();
         }
         case SiteAction.Draw draw -> {
           try {
-            drawRelease(draw); } finally { site.storageMonitor().suspendProbes(Duration.ZERO); }
-if (outcomeReported) { return; }
+            drawRelease(draw);
+          } finally {
+            site.storageMonitor().suspendProbes(Duration.ZERO);
+          }
+          if (outcomeReported) {
+            return;
+          }
         }
         case SiteAction.Deliver deliver -> deliverRelease(deliver.entry());
         case SiteAction.Decline decline -> throw new RefusedException(decline.refusal());
@@ -186,15 +191,17 @@ if (outcomeReported) { return; }
     Optional<FileStamp> recordsStamp = site.getRecordsStamp();
     var schedule = ReleaseSchedule.create(site.training().getDuration(), settings.dimension());
     var release = new ScheduledRelease(site, draw, schedule);
-    try (release) { Signed header = release.buildPayload();
+    try (release) {
+      Signed header = release.buildPayload();
       PlatformTask.run(() -> site.outbox().syncPayload(round));
       if (!awaitPermission(release, recordsStamp)) {
         return;
       }
-recordRelease(header, release.getOutcome(), ReleaseTerms.create(site.config(), draw.spec()));
+      recordRelease(header, release.getOutcome(), ReleaseTerms.create(site.config(), draw.spec()));
     } catch (IOException | RuntimeException failure) {
       release.awaitEnd();
-      if (failure instanceof RefusedException refusal && refusal.getReason() == Reason.CONFLICTING_HEADER) {
+      if (failure instanceof RefusedException refusal
+          && refusal.getReason() == Reason.CONFLICTING_HEADER) {
         // Another copy of this site has paid under the round's only grant.
         outcomeReported = true;
         site.standby().disconnectSite(site, round);
@@ -219,8 +226,11 @@ recordRelease(header, release.getOutcome(), ReleaseTerms.create(site.config(), d
     site.subscription().updateReport(report -> report.setBudget(budget));
   }
 
-  /** Returns true once the site has a valid grant and may still pay, or false if the round closed. */
-  private boolean awaitPermission(ScheduledRelease release, Optional<FileStamp> recordsStamp) throws InterruptedException {
+  /**
+   * Returns true once the site has a valid grant and may still pay, or false if the round closed.
+   */
+  private boolean awaitPermission(ScheduledRelease release, Optional<FileStamp> recordsStamp)
+      throws InterruptedException {
     while (true) {
       checkInterrupt();
       if (isRoundClosed()) {
@@ -235,10 +245,12 @@ recordRelease(header, release.getOutcome(), ReleaseTerms.create(site.config(), d
   }
 
   private void requireUnchangedConditions(Optional<FileStamp> recordsStamp) {
-    if (site.getRecordsState() != RecordsState.CURRENT || !site.getRecordsStamp().equals(recordsStamp)) {
-      throw new RefusedException(Reason.RECORDS_UNAVAILABLE, "the site's records changed during its training");
+    if (site.getRecordsState() != RecordsState.CURRENT
+        || !site.getRecordsStamp().equals(recordsStamp)) {
+      throw new RefusedException(
+          Reason.RECORDS_UNAVAILABLE, "the site's records changed during its training");
     }
-if (!site.policyMonitor().isPolicyPermitted()) {
+    if (!site.policyMonitor().isPolicyPermitted()) {
       throw new RefusedException(SiteStateMachine.POLICY_OUTDATED_REFUSAL);
     }
     if (!site.config().getSelf().equals(self)) {
@@ -247,9 +259,12 @@ if (!site.policyMonitor().isPolicyPermitted()) {
     }
     if (!site.isLedgerReconciled()) {
       throw new RefusedException(
-          Reason.SPEND_IN_DOUBT, "the aggregators have lost rounds that the ledger may lack"); } }
+          Reason.SPEND_IN_DOUBT, "the aggregators have lost rounds that the ledger may lack");
+    }
+  }
 
-  private void recordRelease(Signed header, TrainingOutcome outcome, ReleaseTerms terms) throws IOException, InterruptedException {
+  private void recordRelease(Signed header, TrainingOutcome outcome, ReleaseTerms terms)
+      throws IOException, InterruptedException {
     PlatformTask.run(
         () -> site.ledger().recordRelease(header, stateMachine.getCap(), outcome, terms));
     site.unpaidTrainingLimit().recordPayment();

@@ -1,7 +1,5 @@
 package org.nareva.site;
 
-import org.nareva.protocol.v1.GrantRequest;
-
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -10,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.privacy.Release;
 import org.nareva.privacy.SiteSum;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.site.ledger.TrainingOutcome;
@@ -38,7 +37,7 @@ final class ScheduledRelease implements AutoCloseable {
   private boolean started;
   private boolean hasUnfinishedOverrun;
   private long startNanos;
-private @Nullable PendingGrant grant;
+  private @Nullable PendingGrant grant;
   private TrainingOutcome outcome = TrainingOutcome.SUCCEEDED;
 
   /** The part of a sum over patients that is added after the noise. */
@@ -62,8 +61,13 @@ private @Nullable PendingGrant grant;
       site.storageMonitor().suspendProbes(schedule.duration());
       started = true;
       startNanos = System.nanoTime() - coreWaitNanos;
-      var request = GrantRequest.newBuilder().setRound(round).setProcessId(site.standby().processId).setTotalSpent(draw.totalSpent());
-      grant = new PendingGrant(site.upstream(), request.build(), getTimeUntil(schedule.getGrantTime()));
+      var request =
+          GrantRequest.newBuilder()
+              .setRound(round)
+              .setProcessId(site.standby().processId)
+              .setTotalSpent(draw.totalSpent());
+      grant =
+          new PendingGrant(site.upstream(), request.build(), getTimeUntil(schedule.getGrantTime()));
       try {
         site.listener().accept(trainModel(model, workspace));
         site.workspaces().awaitContention(getTimeUntil(schedule.buildStart()));

@@ -41,7 +41,8 @@ record SiteContext(
     Training training,
     TrainerRetrial retrial,
     WorkspacePool workspaces,
-    Standby standby, TrialUpload trialUpload,
+    Standby standby,
+    TrialUpload trialUpload,
     Optional<RecordsMonitor> recordsMonitor,
     UnpaidTrainingLimit unpaidTrainingLimit,
     Upstream upstream,
@@ -108,8 +109,11 @@ record SiteContext(
       return Readiness.STORAGE_UNAVAILABLE;
     }
     if (retrial.findRunningThread().isPresent()) {
-      return Readiness.TRAINER_FAILED; }
-if (trialUpload.isPending(ledger.getLastKnownState())) { return Readiness.TRIAL_UPLOAD_PENDING; }
+      return Readiness.TRAINER_FAILED;
+    }
+    if (trialUpload.isPending(ledger.getLastKnownState())) {
+      return Readiness.TRIAL_UPLOAD_PENDING;
+    }
     Settings settings = config.getRoster().getSettings();
     return ReleaseSchedule.create(training.getDuration(), settings.dimension())
             .fitsRound(Duration.ZERO, settings.schedule().deadline())

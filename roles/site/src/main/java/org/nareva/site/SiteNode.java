@@ -23,6 +23,7 @@ import org.nareva.model.ModelFile;
 import org.nareva.model.Trainer;
 import org.nareva.model.hospital.ReadmissionTrainer;
 import org.nareva.model.patient.PatientTrainer;
+import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.records.RecordSource;
 import org.nareva.records.synthetic.SyntheticRecords;
@@ -58,6 +59,9 @@ public final class SiteNode implements AutoCloseable {
    * The last acceptance seals a round, so the view can show the seal before the receipt arrives.
    */
   private static final Duration RECEIPT_GRACE = Duration.ofSeconds(1);
+
+  /** These graces cover a national failover. */
+  private static final int MAX_RECEIPT_GRACE_COUNT = 10;
 
   private static final Duration CONNECTED_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration INTERRUPT_INTERVAL = Duration.ofMillis(200);
@@ -134,7 +138,8 @@ public final class SiteNode implements AutoCloseable {
               training,
               new TrainerRetrial(config, training),
               process.getWorkspaces(),
-              new Standby(), new TrialUpload(),
+              new Standby(),
+              new TrialUpload(),
               recordsMonitor,
               new UnpaidTrainingLimit(
                   () -> config.getRoster().getSettings().schedule().period(), System.nanoTime()),
@@ -254,7 +259,7 @@ public final class SiteNode implements AutoCloseable {
   public void close() {
     stopThread(supervisorThread);
     stopThread(storageThread);
-site.trialUpload().findRunningThread().ifPresent(SiteNode::stopThread);
+    site.trialUpload().findRunningThread().ifPresent(SiteNode::stopThread);
     site.standby().findRunningThread().ifPresent(SiteNode::stopThread);
     site.subscription().close();
     monitorThread.ifPresent(SiteNode::stopThread);
@@ -294,8 +299,8 @@ site.trialUpload().findRunningThread().ifPresent(SiteNode::stopThread);
     do {
       try {
         SpendRecovery.reconcileLedger(site, closedRound);
-site.trialUpload().startIfPending(site);
-site.updateCheckIn();
+        site.trialUpload().startIfPending(site);
+        site.updateCheckIn();
       } catch (IOException | RuntimeException _) {
         // The next round's worker reports the failure.
         SiteContext.withdrawCheckIn(site.subscription());
@@ -310,8 +315,14 @@ site.updateCheckIn();
     workerThread = thread;
     try {
       site.subscription().awaitView(view -> SiteStateMachine.isClosed(round, view));
-      if (worker.isDelivering()) {
-        thread.join(RECEIPT_GRACE);
+      // A receipt waits for the national log, and so does the end of a sealed regional round.
+      for (int count = 0; count < MAX_RECEIPT_GRACE_COUNT && worker.isDelivering(); count++) {
+        RoundView view = site.subscription().getView();
+        if (thread.join(RECEIPT_GRACE)
+            || view.getRound() > round
+            || view.getPhase() != Phase.PHASE_SEALED) {
+          break;
+        }
       }
     } finally {
       stopThread(thread);

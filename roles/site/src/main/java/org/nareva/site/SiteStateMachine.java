@@ -1,10 +1,9 @@
 package org.nareva.site;
 
-import org.nareva.config.Schedule;
-
 import com.google.protobuf.ByteString;
 import java.util.Locale;
 import org.nareva.config.Roster;
+import org.nareva.config.Schedule;
 import org.nareva.config.SitePolicy;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.SiteHeader;
@@ -81,7 +80,8 @@ public final class SiteStateMachine {
 
   /** {@code passedRound} is the round of the last release that a passed trial upload followed. */
   public static boolean needsTrialUpload(LedgerState ledger, long passedRound) {
-    return ledger.undeliveredCount() >= Schedule.MAX_WASTED_RELEASES && ledger.getLastRound() > passedRound;
+    return ledger.undeliveredCount() >= Schedule.MAX_WASTED_RELEASES
+        && ledger.getLastRound() > passedRound;
   }
 
   /** Returns whether the site would draw a release for a valid spec of the progress's round. */
@@ -224,8 +224,12 @@ public final class SiteStateMachine {
           throw new RefusedException(
               Reason.REASON_UNSPECIFIED,
               "the site's trainer has not passed a trial since it failed");
-      case TRIAL_UPLOAD_PENDING -> throw new RefusedException(Reason.TRIAL_UPLOAD_PENDING, "the last %d paid releases got no receipt, and no trial upload has passed since".formatted(ledger.undeliveredCount()));
-case STORAGE_UNAVAILABLE ->
+      case TRIAL_UPLOAD_PENDING ->
+          throw new RefusedException(
+              Reason.TRIAL_UPLOAD_PENDING,
+              "the last %d paid releases got no receipt, and no trial upload has passed since"
+                  .formatted(ledger.undeliveredCount()));
+      case STORAGE_UNAVAILABLE ->
           throw new RefusedException(
               Reason.STORAGE_FAILURE, "the site's data directory is full or not writable");
       case POLICY_OUTDATED -> throw new RefusedException(POLICY_OUTDATED_REFUSAL);

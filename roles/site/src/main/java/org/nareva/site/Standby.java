@@ -1,7 +1,6 @@
 package org.nareva.site;
 
 import java.security.SecureRandom;
-
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +17,9 @@ final class Standby {
   private static final int MAX_INTERVAL_ROUNDS = 1024;
 
   /** Identifies this copy of the site in its requests for grants. It is never 0. */
-final long processId = new SecureRandom().nextLong() | 1;
+  final long processId = new SecureRandom().nextLong() | 1;
 
-/** Doubles with each disconnection, since a reconnection beside a live copy can waste a round. */
+  /** Doubles with each disconnection, since a reconnection beside a live copy can waste a round. */
   private int intervalRounds = 1;
 
   private long lastForeignRound;

@@ -1,15 +1,15 @@
 package org.nareva.site;
 
+import java.time.Duration;
 import java.util.Optional;
-import org.nareva.protocol.v1.Header;
-import org.nareva.site.ledger.LedgerState;
-import org.slf4j.LoggerFactory;
-import org.nareva.site.ledger.LedgerEntry;
 import org.jspecify.annotations.Nullable;
 import org.nareva.config.Settings;
+import org.nareva.protocol.v1.Header;
+import org.nareva.site.ledger.LedgerEntry;
+import org.nareva.site.ledger.LedgerState;
 import org.nareva.site.release.ReleaseSchedule;
 import org.slf4j.Logger;
-import java.time.Duration;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a site whose last 2 paid releases got no receipt out of rounds, until it has uploaded as
@@ -39,7 +39,9 @@ final class TrialUpload {
         && isPending(ledger)
         && SiteStateMachine.isClosed(ledger.getLastRound(), site.subscription().getView())) {
       Thread started =
-          Thread.ofVirtual().name(site.config().getSelf().id() + "-trial-upload").start(() -> runTrials(site, entry.getHeader()));
+          Thread.ofVirtual()
+              .name(site.config().getSelf().id() + "-trial-upload")
+              .start(() -> runTrials(site, entry.getHeader()));
       thread = started;
       started.join(FIRST_TRIAL_WAIT);
     }
@@ -55,7 +57,8 @@ final class TrialUpload {
       while (true) {
         Settings settings = site.config().getRoster().getSettings();
         Duration timeout =
-            ReleaseSchedule.create(site.training().getDuration(), settings.dimension()).getTrialTimeout(settings.schedule().deadline());
+            ReleaseSchedule.create(site.training().getDuration(), settings.dimension())
+                .getTrialTimeout(settings.schedule().deadline());
         if (site.upstream().uploadTrial(Math.max(1, header.getPayload().getSize()), timeout)) {
           LOGGER.info("{} passed its trial upload, and checks in again", header.getSiteId());
           passedRound = header.getRound();

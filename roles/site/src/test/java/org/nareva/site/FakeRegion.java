@@ -1,8 +1,5 @@
 package org.nareva.site;
 
-import org.nareva.protocol.v1.GrantRequest;
-import org.nareva.protocol.v1.Refusal;
-
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,10 +19,12 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
+import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SpendRecord;
@@ -36,14 +35,15 @@ final class FakeRegion implements Upstream {
   /** The points at which a call can be made to block. */
   enum Stall {
     NONE,
-    MID_DOWNLOAD, BEFORE_GRANT,
+    MID_DOWNLOAD,
+    BEFORE_GRANT,
     MID_UPLOAD,
     BEFORE_RECEIPT
   }
 
   static final Duration GRANT_VALIDITY = Duration.ofMillis(1800);
 
-final List<ChildReport> reports = new CopyOnWriteArrayList<>();
+  final List<ChildReport> reports = new CopyOnWriteArrayList<>();
   final List<Long> downloadOffsets = new ArrayList<>();
   final Map<Long, Signed> reservations = new HashMap<>();
   final Map<Long, ByteString> uploads = new HashMap<>();
@@ -167,7 +167,8 @@ final List<ChildReport> reports = new CopyOnWriteArrayList<>();
     return passesTrials;
   }
 
-  @Override public synchronized Receipt deliver(Offer offer, Path payload)
+  @Override
+  public synchronized Receipt deliver(Offer offer, Path payload)
       throws IOException, InterruptedException {
     long round = offer.getRound();
     reserveHeader(round, offer.getHeaders(0));

@@ -2,6 +2,20 @@ package org.nareva.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Reason;
+
 @Timeout(60)
 class GrantTest {
   private SiteFixture site;
@@ -87,7 +101,8 @@ class GrantTest {
     assertThat(region.awaitDecline(3)).isEqualTo(Reason.TRIAL_UPLOAD_PENDING);
     assertThat(region.reports.getLast().getCheckIn().getSiteCount()).isZero();
     assertThat(site.readLedger()).hasSize(2);
-    assertThat(region.trialSizes).containsOnly(site.readLedger().getLast().getHeader().getPayload().getSize());
+    assertThat(region.trialSizes)
+        .containsOnly(site.readLedger().getLast().getHeader().getPayload().getSize());
   }
 
   @Test

@@ -146,8 +146,6 @@ class ReleaseTimingTest {
     assertThat(site.readLedger()).isEmpty();
   }
 
-
-
   @ParameterizedTest
   @CsvSource({"24, 4000, true", "24, 4001, false", "16, 12000, true", "16, 17000, false"})
   void durationFitsUntilAnEighthOfTheDeadlineRemains(int seconds, int ageMillis, boolean expected) {

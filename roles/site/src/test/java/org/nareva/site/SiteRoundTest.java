@@ -281,8 +281,6 @@ class SiteRoundTest {
     assertSoftly(softly -> softly.assertThat(entries).isEmpty());
   }
 
-
-
   @Test
   @ExpectedToFail(
       value = "a thief's header has the same bytes as one that an old ledger lacks",

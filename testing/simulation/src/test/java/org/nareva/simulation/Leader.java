@@ -1,8 +1,7 @@
 package org.nareva.simulation;
 
-import java.time.Duration;
-
 import com.google.common.base.Throwables;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -80,6 +79,11 @@ abstract class Leader {
     return CompletableFuture.completedFuture(null);
   }
 
+  /** Runs between an acceptance and its receipt. */
+  CompletableFuture<Boolean> confirmAcceptance(String childId, Offer offer) {
+    return CompletableFuture.completedFuture(true);
+  }
+
   /** Evaluates the policy soon. As in the leader loop, only events and deadlines do so. */
   final void raiseSignal() {
     scheduleEvaluation(scheduler.random.nextInt(1, MAX_WAKE_DELAY_MILLIS));
@@ -121,9 +125,11 @@ abstract class Leader {
     }
   }
 
-  final Map<String, Duration> getContactAges() { return detector.getContactAges(getNowNanos()); }
+  final Map<String, Duration> getContactAges() {
+    return detector.getContactAges(getNowNanos());
+  }
 
-final long getNowNanos() {
+  final long getNowNanos() {
     return TimeUnit.MILLISECONDS.toNanos(scheduler.getNowMillis());
   }
 
@@ -155,14 +161,16 @@ final long getNowNanos() {
     }
     return CompletableFuture.completedFuture(
         completeView(
-            Rounds.addChildFields(Rounds.createView(state.getRound()), state, childId), childId, report));
+            Rounds.addChildFields(Rounds.createView(state.getRound()), state, childId),
+            childId,
+            report));
   }
 
   /** Returns whether the offer is already accepted. */
   final CompletableFuture<Boolean> handleReserve(String childId, Offer offer) {
     recordActivity(childId);
     if (isAccepted(childId, offer)) {
-      return CompletableFuture.completedFuture(true);
+      return confirmAcceptance(childId, offer);
     }
     Round round = state.getRound();
     Rounds.requireCollecting(round, offer.getRound());
@@ -194,7 +202,9 @@ final long getNowNanos() {
     group.payloads.put(payload.reference(), payload);
     Command accept =
         Commands.forChild(offer.getRound(), childId).setAccept(payload.reference()).build();
-    return relayShares(offer, payload).thenCompose(_ -> commitCommand(accept)).thenApply(_ -> true);
+    return relayShares(offer, payload)
+        .thenCompose(_ -> commitCommand(accept))
+        .thenCompose(_ -> confirmAcceptance(childId, offer));
   }
 
   /** Returns the sum of the accepted payloads, with their shares. */

@@ -1,10 +1,5 @@
 package org.nareva.simulation;
 
-import org.nareva.aggregator.state.StoragePolicy;
-import org.nareva.aggregator.state.NationalTally;
-import org.nareva.protocol.v1.RoundDirective;
-import org.nareva.protocol.v1.ChildReport;
-
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -21,9 +16,11 @@ import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.NationalPolicy;
+import org.nareva.aggregator.state.NationalTally;
 import org.nareva.aggregator.state.PaidRounds;
 import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.StoragePolicy;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Initialize;
@@ -38,10 +35,12 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Approvals;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundDirective;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareDelivery;
 import org.nareva.protocol.v1.ShareDeliveryReply;
@@ -76,7 +75,8 @@ final class NationalLeader extends Leader {
           new Action.Propose(
               Commands.createRecovery(RecoveryCommand.newBuilder().setSetWitnessed(prefix))));
     }
-    var inputs = new NationalPolicy.Inputs(
+    var inputs =
+        new NationalPolicy.Inputs(
             world.roster,
             keyRound == NationalPolicy.getKeyRound(state) ? keyReport : null,
             /* reachesWitnesses= */ true,
@@ -84,8 +84,11 @@ final class NationalLeader extends Leader {
             TimeUnit.MILLISECONDS.toNanos(openedAtMillis),
             TimeUnit.MILLISECONDS.toNanos(phaseStartedAtMillis),
             clock);
-if (!StoragePolicy.isBeforeSpec(state.getRound())) { tally = new NationalTally(state, inputs, /* hasBlockedDisk= */ false); }
-return NationalPolicy.decide(state, inputs); }
+    if (!StoragePolicy.isBeforeSpec(state.getRound())) {
+      tally = new NationalTally(state, inputs, /* hasBlockedDisk= */ false);
+    }
+    return NationalPolicy.decide(state, inputs);
+  }
 
   @Override
   CompletableFuture<?> performAction(Action action, Task task) {
@@ -110,9 +113,10 @@ return NationalPolicy.decide(state, inputs); }
       return view;
     }
     RoundDirective directive = tally.createDirective(childId, getContactAges(), getNowNanos());
-    return view.toBuilder().setDirective(directive.toBuilder().setReportSentAtNanos(report.getSentAtNanos())).build();
+    return view.toBuilder()
+        .setDirective(directive.toBuilder().setReportSentAtNanos(report.getSentAtNanos()))
+        .build();
   }
-
 
   @Override
   void verifyOffer(String childId, Offer offer, RoundSpec spec) {

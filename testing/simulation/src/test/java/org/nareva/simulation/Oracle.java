@@ -63,7 +63,7 @@ final class Oracle {
   private final Map<ByteString, Artifacts> artifactsByVersion = new HashMap<>();
   private final Map<String, GroupState> previousStates = new HashMap<>();
   private final Map<RegionRound, Long> closingMillis = new HashMap<>();
-private long lastSavedRound;
+  private long lastSavedRound;
   private long lastCompleteRound;
 
   Oracle(Scheduler scheduler, Federation federation) {
@@ -117,8 +117,17 @@ private long lastSavedRound;
 
   void checkPayment(String regionId, long round) {
     for (String groupId : List.of(regionId, Roster.NATIONAL_GROUP)) {
-      long ageMillis = scheduler.getNowMillis() - closingMillis.getOrDefault(new RegionRound(groupId, round), scheduler.getNowMillis());
-      scheduler.checkRule(Rule.P9_FRESH_GRANT, ageMillis < 2000, "a site pays %d ms after %s closed round %d", ageMillis, groupId, round);
+      long ageMillis =
+          scheduler.getNowMillis()
+              - closingMillis.getOrDefault(
+                  new RegionRound(groupId, round), scheduler.getNowMillis());
+      scheduler.checkRule(
+          Rule.P9_FRESH_GRANT,
+          ageMillis < 2000,
+          "a site pays %d ms after %s closed round %d",
+          ageMillis,
+          groupId,
+          round);
     }
   }
 
@@ -195,8 +204,12 @@ private long lastSavedRound;
         groupId,
         before.getNumber(),
         before.getPhase());
-    if (round.getPhaseValue() > Phase.PHASE_COLLECTING_VALUE) { closingMillis.putIfAbsent(new RegionRound(groupId, round.getNumber()), scheduler.getNowMillis()); }
-List<Signed> accepted = getAcceptedHeaders(round); checkList(accepted, round.getNumber());
+    if (round.getPhaseValue() > Phase.PHASE_COLLECTING_VALUE) {
+      closingMillis.putIfAbsent(
+          new RegionRound(groupId, round.getNumber()), scheduler.getNowMillis());
+    }
+    List<Signed> accepted = getAcceptedHeaders(round);
+    checkList(accepted, round.getNumber());
     if (round.getPhase() == Phase.PHASE_SEALED) {
       checkSiteCount(accepted.size(), MIN_SITE_COUNT, "the sealed list of " + groupId);
     }

@@ -1,21 +1,17 @@
 package org.nareva.simulation;
 
-import org.nareva.aggregator.state.GrantPolicy;
-import java.util.Map;
-import org.nareva.protocol.v1.RoundDirective;
-import org.nareva.protocol.v1.GrantRequest;
-import java.time.Duration;
-
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.GrantPolicy;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.PolicyClock;
-import org.nareva.aggregator.state.Probation;
 import org.nareva.aggregator.state.RegionalPolicy;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Command;
@@ -27,7 +23,10 @@ import org.nareva.documents.RoundSpec;
 import org.nareva.documents.SiteHeader;
 import org.nareva.documents.VersionSignatures;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.ReceiptBatch;
+import org.nareva.protocol.v1.RoundDirective;
 import org.nareva.protocol.v1.RoundView;
 
 /** Runs the real {@link RegionalPolicy}. Mirrors the aggregator's {@code RegionalDuties}. */
@@ -36,7 +35,7 @@ final class RegionalLeader extends Leader {
 
   private ChildReport report = ChildReport.getDefaultInstance();
   private RegionalPolicy.Inputs inputs;
-private RoundDirective directive = RoundDirective.getDefaultInstance();
+  private RoundDirective directive = RoundDirective.getDefaultInstance();
   private RoundView nationalView = RoundView.getDefaultInstance();
 
   RegionalLeader(World world, Group group, String name) {
@@ -72,7 +71,20 @@ private RoundDirective directive = RoundDirective.getDefaultInstance();
 
   @Override
   RoundView completeView(RoundView view, String childId, ChildReport report) {
-    return RegionalPolicy.mayOfferSpec(state.getRound(), nationalView) ? view : view.toBuilder().clearSpec().build();
+    return RegionalPolicy.mayOfferSpec(state.getRound(), nationalView)
+        ? view
+        : view.toBuilder().clearSpec().build();
+  }
+
+  @Override
+  CompletableFuture<Boolean> confirmAcceptance(String childId, Offer offer) {
+    Command command =
+        Commands.forChild(offer.getRound(), group.id)
+            .setRecordReceipts(ReceiptBatch.newBuilder().addSiteIds(childId))
+            .build();
+    return loop.callOnce(
+            name + " RecordReceipts", () -> world.national.discoverLeader().commitCommand(command))
+        .thenApply(_ -> true);
   }
 
   /** Returns the time at which the grant expires. Each simulated site has one process. */
@@ -84,7 +96,8 @@ private RoundDirective directive = RoundDirective.getDefaultInstance();
 
   private Duration decideGrant(String siteId, GrantRequest request) {
     Duration lease =
-        Duration.ofMillis(directive.getRound() == request.getRound() ? directive.getLeaseMillis() : 0)
+        Duration.ofMillis(
+                directive.getRound() == request.getRound() ? directive.getLeaseMillis() : 0)
             .minusNanos(getNowNanos() - directive.getReportSentAtNanos());
     return GrantPolicy.decideGrant(
         state.getRound(),
@@ -98,7 +111,6 @@ private RoundDirective directive = RoundDirective.getDefaultInstance();
             getContactAges(),
             /* otherGrantAge= */ Duration.ofDays(1)));
   }
-
 
   @Override
   void verifyOffer(String childId, Offer offer, RoundSpec spec) {
@@ -137,24 +149,24 @@ private RoundDirective directive = RoundDirective.getDefaultInstance();
     task.runOperation(
         () -> deliverOffer(task, world.national, group.id, offer, () -> summary),
         _ -> outcome.complete(Commands.forRound(number).setConfirmDelivery(Commands.MARKER)),
-        refusal ->
-            outcome.complete(
-                Commands.forRound(number)
-                    .setRefuse(
-                        refusal.getRefusal())));
+        refusal -> outcome.complete(Commands.forRound(number).setRefuse(refusal.getRefusal())));
     return outcome.thenCompose(command -> commitCommand(command.build()));
   }
 
   private void sendHeartbeats() {
-ChildReport stamped = report.toBuilder().setSentAtNanos(getNowNanos()).build();
+    ChildReport stamped = report.toBuilder().setSentAtNanos(getNowNanos()).build();
     loop.runOperation(
         () ->
             loop.callWithRetry(
                 name + " Report",
                 () -> world.national.discoverLeader().handleReport(group.id, stamped)),
-        view -> { if (view.getDirective().getSealRule() != directive.getSealRule() || view.getDirective().getRound() != directive.getRound()) { raiseSignal(); }
-directive = view.getDirective();
-if (RoundSubscription.isLater(view, nationalView)) {
+        view -> {
+          if (view.getDirective().getSealRule() != directive.getSealRule()
+              || view.getDirective().getRound() != directive.getRound()) {
+            raiseSignal();
+          }
+          directive = view.getDirective();
+          if (RoundSubscription.isLater(view, nationalView)) {
             nationalView = view;
             raiseSignal();
           }

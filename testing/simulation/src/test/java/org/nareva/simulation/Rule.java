@@ -15,8 +15,8 @@ enum Rule {
   P6_RECEIPT,
   P7_OWN_ROUND,
   /** No site pays 2 s after either tier has closed the round. */
-P9_FRESH_GRANT,
-MONOTONIC_VERSIONS,
+  P9_FRESH_GRANT,
+  MONOTONIC_VERSIONS,
   MONOTONIC_ROUNDS,
   /** A snapshot and the log after it reproduce the state. */
   DETERMINISTIC_REPLAY,

@@ -1,14 +1,12 @@
 package org.nareva.simulation;
 
-import java.util.concurrent.TimeUnit;
-import org.nareva.protocol.v1.GrantRequest;
-
 import com.google.common.base.Preconditions;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.RoundSubscription;
 import org.nareva.config.Member;
@@ -24,6 +22,7 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
@@ -176,9 +175,12 @@ final class SimulatedSite {
     GrantRequest request = GrantRequest.newBuilder().setRound(round).setProcessId(1).build();
     outcome = outcome.toBuilder().setBuiltRound(round).build();
     worker.runOperation(
-        () -> worker.callWithRetry(id + " RequestGrant", () -> ((RegionalLeader) region.discoverLeader()).handleGrantRequest(id, request)),
+        () ->
+            worker.callWithRetry(
+                id + " RequestGrant",
+                () -> ((RegionalLeader) region.discoverLeader()).handleGrantRequest(id, request)),
         expiryNanos -> {
-          if (TimeUnit.MILLISECONDS.toNanos(scheduler.getNowMillis()) < expiryNanos ) {
+          if (TimeUnit.MILLISECONDS.toNanos(scheduler.getNowMillis()) < expiryNanos) {
             world.oracle.checkPayment(region.id, round);
             recordRelease(draw);
           } else {

@@ -3,6 +3,7 @@ package org.nareva.cli.federation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -44,7 +45,8 @@ class AuthorizationTest {
           "Subscribe",
           "GetSpend",
           "Reserve",
-          "Upload");
+          "Upload",
+          "UploadTrial");
   private static final Set<String> READ_METHODS =
       Set.of("GetStatus", "GetVersion", "GetVersionChain", "GetRoster", "Download");
   private static final String REGION_ID = "region-0-replica-0";
@@ -56,26 +58,32 @@ class AuthorizationTest {
     Set<String> operatorMethods = new TreeSet<>(READ_METHODS);
     operatorMethods.addAll(List.of("Control", "PublishModel"));
     Set<String> regionMethods = new TreeSet<>(CHILD_METHODS);
-    regionMethods.addAll(List.of("ForwardShares", "RecordHeaders"));
+    regionMethods.addAll(List.of("ForwardShares", "RecordHeaders", "RecordReceipts"));
     Map<List<String>, Set<String>> admitted =
         Map.of(
-            List.of("region-0-site-0", REGION_ID), CHILD_METHODS,
-            List.of(REGION_ID, REGION_ID), Set.of("GetStatus", "GetRoster"),
-            List.of("operator", REGION_ID), READ_METHODS,
+            List.of("region-0-site-0", REGION_ID),
+            Sets.union(CHILD_METHODS, Set.of("RequestGrant")),
+            List.of(REGION_ID, REGION_ID),
+            Set.of("GetStatus", "GetRoster"),
+            List.of("operator", REGION_ID),
+            READ_METHODS,
             List.of("national-0", REGION_ID),
-                Set.of(
-                    "GetStatus",
-                    "GetRoster",
-                    "Download",
-                    "ReadChain",
-                    "ClaimGeneration",
-                    "StoreChain",
-                    "CopyVersion"),
+            Set.of(
+                "GetStatus",
+                "GetRoster",
+                "Download",
+                "ReadChain",
+                "ClaimGeneration",
+                "StoreChain",
+                "CopyVersion"),
             List.of("national-0", "national-0"),
-                Set.of("GetStatus", "GetRoster", "GetConfirmedTerm", "SignVersion"),
-            List.of(REGION_ID, "national-0"), regionMethods,
-            List.of("region-1-replica-0", "national-0"), regionMethods,
-            List.of("operator", "national-0"), operatorMethods);
+            Set.of("GetStatus", "GetRoster", "GetConfirmedTerm", "SignVersion"),
+            List.of(REGION_ID, "national-0"),
+            regionMethods,
+            List.of("region-1-replica-0", "national-0"),
+            regionMethods,
+            List.of("operator", "national-0"),
+            operatorMethods);
     try (var federation = new InProcessFederation(directory, List.of(8, 8), 1, 1)) {
       federation.startNode("national-0");
       federation.startNode(REGION_ID);

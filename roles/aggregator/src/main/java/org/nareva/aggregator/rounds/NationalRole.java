@@ -1,19 +1,15 @@
 package org.nareva.aggregator.rounds;
 
-import org.nareva.aggregator.state.NationalTally;
-import java.util.Map;
-import org.nareva.protocol.v1.RoundDirective;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-
 import com.google.common.collect.Maps;
 import io.grpc.BindableService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.http.VersionSource;
@@ -36,6 +32,7 @@ import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.NationalPolicy;
+import org.nareva.aggregator.state.NationalTally;
 import org.nareva.aggregator.state.PaidRounds;
 import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.RecoveryGrace;
@@ -66,6 +63,7 @@ import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundDirective;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBatchReply;
 import org.nareva.protocol.v1.ShareBundle;
@@ -100,12 +98,12 @@ public final class NationalRole implements TierRole {
   private DeliveryOutage deliveryOutage = new DeliveryOutage();
 
   /** Null unless the last decision was about a round with a spec. */
-private volatile @Nullable NationalTally tally;
+  private volatile @Nullable NationalTally tally;
 
-/** Only the leader loop uses it, to replace {@code tally} once a decision is complete. */
-private @Nullable NationalTally nextTally;
+  /** Only the leader loop uses it, to replace {@code tally} once a decision is complete. */
+  private @Nullable NationalTally nextTally;
 
-public NationalRole(LocalReplica replica) throws IOException {
+  public NationalRole(LocalReplica replica) throws IOException {
     this.replica = replica;
     keyHolders = new KeyHolders(replica.config);
     keys = new RoundKeyMonitor(replica, keyHolders, this);
@@ -141,6 +139,9 @@ public NationalRole(LocalReplica replica) throws IOException {
         AggregatorGrpc.getRecordHeadersMethod(),
         batch -> spends.recordHeaders(authorizer.requireChildAtLeader(), batch));
 
+    binder.bindUnary(
+        AggregatorGrpc.getRecordReceiptsMethod(),
+        batch -> ReceiptForwarder.recordBatch(replica, authorizer.requireChildAtLeader(), batch));
     binder.bindUnary(
         AggregatorGrpc.getForwardSharesMethod(),
         batch -> {
@@ -209,10 +210,11 @@ public NationalRole(LocalReplica replica) throws IOException {
   }
 
   @Override
-  public Optional<RoundDirective> createDirective(String childId, Supplier<Map<String, Duration>> contactAges) {
-    return Optional.ofNullable(tally).map(current -> current.createDirective(childId, contactAges.get(), System.nanoTime()));
+  public Optional<RoundDirective> createDirective(
+      String childId, Map<String, Duration> contactAges) {
+    return Optional.ofNullable(tally)
+        .map(current -> current.createDirective(childId, contactAges, System.nanoTime()));
   }
-
 
   @Override
   public Set<Action> decide(
@@ -225,7 +227,8 @@ public NationalRole(LocalReplica replica) throws IOException {
     }
   }
 
-  private Set<Action> decideActions(AppliedState.TimedState timed, long activeSinceNanos, Liveness liveness, PolicyClock clock) {
+  private Set<Action> decideActions(
+      AppliedState.TimedState timed, long activeSinceNanos, Liveness liveness, PolicyClock clock) {
     if (!replica.confirmation.isConfirmed()) {
       wasRecovering |= replica.confirmation.needsRecovery();
       return replica.confirmation.needsRecovery()
@@ -249,8 +252,8 @@ public NationalRole(LocalReplica replica) throws IOException {
         replica.recoveryGrace = new RecoveryGrace(clock.getNowNanos());
       }
       actions.addAll(decideRound(confirmed, activeSinceNanos, liveness, clock));
-}
-return actions;
+    }
+    return actions;
   }
 
   private Set<Action> decideRound(
@@ -282,15 +285,21 @@ return actions;
     long inPhaseSinceNanos =
         activeSinceNanos + Math.max(0, timed.phaseStartedAtNanos() - activeSinceNanos);
     PaidRounds.KeyReport keyReport = keys.getReport(NationalPolicy.getKeyRound(timed.state()));
-    var inputs = new NationalPolicy.Inputs(
+    var inputs =
+        new NationalPolicy.Inputs(
             roster,
             keyReport,
             keys.reachesWitnesses(),
             liveness,
             getOpenedAtNanos(timed),
-            replica.recoveryGrace.adjustPhaseStart(inPhaseSinceNanos), clock);
+            replica.recoveryGrace.adjustPhaseStart(inPhaseSinceNanos),
+            clock);
     if (!StoragePolicy.isBeforeSpec(round)) {
-      nextTally = new NationalTally(timed.state(), inputs, replica.isStorageUnavailable || replica.work.hasOverdueOperation());
+      nextTally =
+          new NationalTally(
+              timed.state(),
+              inputs,
+              replica.isStorageUnavailable || replica.work.hasOverdueOperation());
     }
     return NationalPolicy.decide(timed.state(), inputs);
   }
@@ -352,7 +361,7 @@ return actions;
 
   @Override
   public void setLeading(boolean leading) {
-tally = null;
+    tally = null;
     deliveryOutage = new DeliveryOutage();
   }
 

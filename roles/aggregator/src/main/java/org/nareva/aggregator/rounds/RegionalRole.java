@@ -79,6 +79,7 @@ public final class RegionalRole implements TierRole {
   private final GroupClient national;
   private final HeaderForwarder headers;
   private final GrantHandler grants;
+  private final ReceiptForwarder receipts;
 
   /** Separate from the replica's own, whose failed probe would start a national recovery. */
   private final TermConfirmation confirmation;
@@ -102,6 +103,7 @@ public final class RegionalRole implements TierRole {
     subscription = new RoundSubscription(replica.config, national, () -> {});
     headers = new HeaderForwarder(batch -> national.recordHeaders(batch, SPEND_TIMEOUT));
     copier = new VersionFileCopier(replica, national, () -> subscription.getView());
+    receipts = new ReceiptForwarder(national);
     grants = new GrantHandler(replica, children, () -> subscription, () -> liveness);
     summaries = new SummarySender(replica, national, sum);
     versions = new RegionalVersions(replica, national);
@@ -154,6 +156,19 @@ public final class RegionalRole implements TierRole {
   @Override
   public CompletableFuture<?> recordUpstream(Offer offer) {
     return headers.forwardHeader(offer);
+  }
+
+  @Override
+  public void confirmAcceptance(long number, String childId) throws InterruptedException {
+    try {
+      LocalReplica.awaitResult(receipts.forwardAcceptance(number, childId));
+    } catch (RefusedException e) {
+      // The national tier may have listed the site, and opened its next round.
+      if (replica.getState().getRecentRoundsList().stream()
+          .noneMatch(result -> result.getRound() == number && !result.hasRefusal())) {
+        throw e;
+      }
+    }
   }
 
   /** Returns what both tiers know of the site's spend. Both reads are linearizable. */

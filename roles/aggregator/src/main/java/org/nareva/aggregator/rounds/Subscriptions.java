@@ -1,6 +1,5 @@
 package org.nareva.aggregator.rounds;
 
-import com.google.common.base.Suppliers;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
@@ -9,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.group.LocalReplica;
@@ -18,6 +16,7 @@ import org.nareva.aggregator.rpc.MethodBinder;
 import org.nareva.aggregator.state.LostReceipts;
 import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.AggregatorGrpc;
@@ -64,7 +63,7 @@ public final class Subscriptions {
   void publishView(AppliedState.TimedState timed, PolicyClock clock) {
     Optional<RoundView> view = role.createView(timed.state());
     long rosterVersion = replica.getRoster().getVersion();
-    Supplier<Map<String, Duration>> contactAges = Suppliers.memoize(children::getContactAges);
+    Map<String, Duration> contactAges = getContactAges();
     for (Stream stream : streams.values()) {
       if (stream.rosterVersion != rosterVersion
           || clock.hasElapsed(stream.openedAtNanos, MAX_STREAM_AGE)) {
@@ -75,6 +74,11 @@ public final class Subscriptions {
         stream.sendChangedDirective(contactAges);
       }
     }
+  }
+
+  /** Only regions get directives. */
+  private Map<String, Duration> getContactAges() {
+    return replica.tier == Tier.NATIONAL ? children.getContactAges() : Map.of();
   }
 
   void endAll() {
@@ -131,12 +135,12 @@ public final class Subscriptions {
         children.recordReport(replica.group.getTerm(), childId, report);
         reportSentAtNanos = report.getSentAtNanos();
         reportReceivedAtNanos = System.nanoTime();
-        sendAcknowledgement(role.createDirective(childId, children::getContactAges));
+        sendAcknowledgement(role.createDirective(childId, getContactAges()));
       }
     }
 
     /** Saves a region the wait for its next heartbeat. */
-    synchronized void sendChangedDirective(Supplier<Map<String, Duration>> contactAges) {
+    synchronized void sendChangedDirective(Map<String, Duration> contactAges) {
       RoundDirective sent = sentDirective;
       Optional<RoundDirective> next = role.createDirective(childId, contactAges);
       if (sent != null

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.http.VersionSource;
 import org.nareva.aggregator.rpc.Authorizer;
@@ -50,6 +49,9 @@ public interface TierRole extends AutoCloseable {
     return CompletableFuture.completedFuture(offer);
   }
 
+  /** Returns once an accepted child may get its receipt. */
+  default void confirmAcceptance(long round, String childId) throws InterruptedException {}
+
   /** Runs between a payload's verification and its acceptance. A refusal rejects the child. */
   void checkShares(Offer offer, ShareBundle shares, RoundSpec spec) throws InterruptedException;
 
@@ -76,7 +78,7 @@ public interface TierRole extends AutoCloseable {
    * @param contactAges the time since each child's last message
    */
   default Optional<RoundDirective> createDirective(
-      String childId, Supplier<Map<String, Duration>> contactAges) {
+      String childId, Map<String, Duration> contactAges) {
     return Optional.empty();
   }
 

@@ -1,5 +1,8 @@
 package org.nareva.aggregator.state;
 
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.ChildAnswer;
 import org.nareva.aggregator.v1.Command;
@@ -102,6 +105,7 @@ final class ChildTransitions {
           Reason.REGION_TOO_SMALL,
           child.getId() + " offered a sum of " + offer.getHeadersCount() + " sites");
     }
+    requireListed(child.getReceiptSiteIdsList(), offer);
     Child.Builder reserved = child.toBuilder().setOffer(offer.toBuilder().clearSignature());
     if (offer.hasSignature()) {
       reserved.setOfferSignature(offer.getSignature());
@@ -110,6 +114,42 @@ final class ChildTransitions {
     return tier == Tier.REGIONAL
         ? raiseHighestHeader(next, child, offer.getHeaders(0))
         : SpendTransitions.recordSummary(next, offer);
+  }
+
+  /** A region's seal does not wait for this command, so its summary may come first. */
+  static GroupState recordReceipts(GroupState state, Command command) {
+    Round round = state.getRound();
+    Rounds.requirePhase(round, command.getRound(), Phase.PHASE_COLLECTING, Phase.PHASE_ENDED);
+    Child region = Rounds.getChild(round, command.getChildId());
+    List<String> siteIds = command.getRecordReceipts().getSiteIdsList();
+    if (!region.getAccepted()) {
+      Rounds.requireCollecting(round, command.getRound());
+      requireNotRefused(region);
+    }
+    if (region.hasOffer()) {
+      requireListed(siteIds, region.getOffer());
+      return state;
+    }
+    Set<String> allIds = new TreeSet<>(region.getReceiptSiteIdsList());
+    allIds.addAll(siteIds);
+    return replaceChild(
+        state, region.toBuilder().clearReceiptSiteIds().addAllReceiptSiteIds(allIds));
+  }
+
+  /** Only a region whose disks have all been rolled back can lack an acceptance with a receipt. */
+  private static void requireListed(List<String> siteIds, Offer summary) {
+    if (siteIds.isEmpty()) {
+      return;
+    }
+    Set<String> missingIds = new TreeSet<>(siteIds);
+    summary
+        .getHeadersList()
+        .forEach(header -> missingIds.remove(SiteHeader.parse(header).getSiteId()));
+    if (!missingIds.isEmpty()) {
+      throw new RefusedException(
+          Reason.PAYLOAD_LOST,
+          "the region's summary omits the accepted site " + missingIds.iterator().next());
+    }
   }
 
   static GroupState acceptPayload(GroupState state, Command command) {

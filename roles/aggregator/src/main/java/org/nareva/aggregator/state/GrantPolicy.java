@@ -106,7 +106,8 @@ public final class GrantPolicy {
   /** Returns the counts that a region reports to the national tier. */
   static RegionProgress createProgress(Round round, Liveness liveness) {
     int acceptedCount = Rounds.countAcceptedSites(round);
-    boolean isSealed = Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED);
+    Set<String> absentIds = RegionalPolicy.getAbsentIds(round, liveness);
+boolean isSealed = Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED);
     ToIntFunction<Predicate<Child>> countSites =
         condition ->
             acceptedCount
@@ -121,7 +122,7 @@ public final class GrantPolicy {
                 site -> isLive(round, site, liveness) && hasPayload(round, site, liveness)))
         .setLiveSiteCount(countSites.applyAsInt(site -> isLive(round, site, liveness)))
         .setPresentSiteCount(
-            countSites.applyAsInt(site -> !liveness.absentIds().contains(site.getId())))
+            countSites.applyAsInt(site -> !absentIds.contains(site.getId())))
         .setPossibleSiteCount(countSites.applyAsInt(_ -> true))
         .setHasGrants(hasGrants(round))
         .build();

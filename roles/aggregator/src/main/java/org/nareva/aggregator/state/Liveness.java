@@ -1,6 +1,5 @@
 package org.nareva.aggregator.state;
 
-import com.google.common.collect.Maps;
 import java.util.Map;
 import java.util.Set;
 import org.nareva.protocol.v1.ChildReport;

@@ -16,7 +16,6 @@ import org.nareva.config.Member;
 import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.documents.RoundSpec;
-import org.nareva.documents.SiteHeader;
 import org.nareva.documents.Versions;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.CheckIn;
@@ -24,7 +23,6 @@ import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
-import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Spec;
 
 /** Decides what the national leader does next. It affects progress only, never safety. */
@@ -93,7 +91,9 @@ public final class NationalPolicy {
       case PHASE_COLLECTING, PHASE_DEADLINE_PASSED -> {
         actions.add(new Action.ConfirmKeys(round.getNumber()));
         var tally = new NationalTally(state, inputs, /* hasBlockedDisk= */ false);
-command = decideSeal(state, tally, inputs).map(next -> tally.isPaid ? next : next.toBuilder().setIsUnpaid(true).build());
+        command =
+            decideSeal(state, tally, inputs)
+                .map(next -> tally.isPaid ? next : next.toBuilder().setIsUnpaid(true).build());
       }
       case PHASE_SEALED -> {
         actions.add(new Action.Publish(round.getNumber()));
@@ -345,13 +345,13 @@ command = decideSeal(state, tally, inputs).map(next -> tally.isPaid ? next : nex
             .formatted(checkedIn, floor, exhaustedSiteCount, Roster.MIN_REGION_SITES));
   }
 
-  private static Optional<Command> decideSeal(GroupState state, NationalTally tally, Inputs inputs) {
+  private static Optional<Command> decideSeal(
+      GroupState state, NationalTally tally, Inputs inputs) {
     Round round = state.getRound();
     long number = round.getNumber();
     Schedule schedule = inputs.getSchedule();
     int floor = Rounds.parseSpec(round).getFloor();
-    int reachable =
-        tally.countPossibleSites(schedule);
+    int reachable = tally.countPossibleSites(schedule);
     if (reachable < floor) {
       return Optional.of(
           Commands.createRefusal(
@@ -386,8 +386,8 @@ command = decideSeal(state, tally, inputs).map(next -> tally.isPaid ? next : nex
   }
 
   /**
-   * A region that has joined gets the longer timeout, since its sites may be training. One that may
-   * have given a receipt has no timeout.
+   * A region that has joined gets the longer timeout, since its sites may be training. One that has
+   * given a receipt has no timeout.
    */
   private static boolean isAwaited(GroupState state, Child region, Inputs inputs) {
     Liveness liveness = inputs.liveness();
@@ -400,14 +400,8 @@ command = decideSeal(state, tally, inputs).map(next -> tally.isPaid ? next : nex
             && checkIn.getRound() < state.getRound().getNumber();
     return Rounds.isUndecided(region)
         && (!(hasWithdrawn || failedIds.contains(region.getId()))
-            || hasRecordedHeader(state, region, inputs.roster()));
-  }
-
-  /** The national tier records a site's header before its region takes any byte of the payload. */
-  private static boolean hasRecordedHeader(GroupState state, Child region, Roster roster) {
-    return roster.getSites(region.getId()).stream()
-        .map(site -> state.getHighestHeadersOrDefault(site.id(), Signed.getDefaultInstance()))
-        .anyMatch(header -> SiteHeader.parse(header).getRound() == state.getRound().getNumber());
+            || region.getReceiptSiteIdsCount() > 0
+            || region.hasOffer());
   }
 
   /** Ends a round whose publication keeps failing for a cause other than the key holders. */

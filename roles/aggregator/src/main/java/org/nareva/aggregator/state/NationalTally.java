@@ -37,7 +37,7 @@ public final class NationalTally {
   private final Map<String, RegionProgress> pendingRegions = new HashMap<>();
 
   /** Whether any site may have paid, as far as the national leader knows. */
-final boolean isPaid;
+  final boolean isPaid;
 
   /** After a wasted round, a live site is no evidence that it will have a payload. */
   private final boolean needsPayloads;
@@ -58,7 +58,9 @@ final boolean isPaid;
       }
     }
     isPaid =
-        inputs.liveness().reports().values().stream().map(ChildReport::getProgress).anyMatch(region -> region.getRound() == roundNumber && region.getHasGrants())
+        inputs.liveness().reports().values().stream()
+                .map(ChildReport::getProgress)
+                .anyMatch(region -> region.getRound() == roundNumber && region.getHasGrants())
             || deliveredCount > 0
             || PaidRounds.hasRecordedHeader(state);
     needsPayloads = state.getUnservedPaidRounds() > 0;

@@ -2,6 +2,7 @@ package org.nareva.aggregator.state;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.WastedRounds;

@@ -119,7 +119,7 @@ public final class RegionalPolicy {
     if (round.hasRefusal()) {
       report.setFinishedRound(round.getNumber()).setRefusal(round.getRefusal());
     }
-report.setProgress(GrantPolicy.createProgress(round, inputs.liveness()));
+    report.setProgress(GrantPolicy.createProgress(round, inputs.liveness()));
     return report.build();
   }
 
@@ -224,26 +224,25 @@ report.setProgress(GrantPolicy.createProgress(round, inputs.liveness()));
     return round.getRosterVersion() < inputs.roster().getVersion();
   }
 
+  /** A region that hears no site may be the one that is cut off, so it keeps its paid releases. */
+  static Set<String> getAbsentIds(Round round, Liveness liveness) {
+    boolean isIsolated = round.getChildrenList().stream().map(Child::getId).allMatch(liveness.silentIds()::contains);
+    return isIsolated && GrantPolicy.hasGrants(round) ? Set.of() : liveness.absentIds();
+  }
+
   /** Returns the sites that the round no longer awaits. Only the national tier knows the floor. */
   private static Set<String> selectOmissibleIds(Round round, Inputs inputs) {
     Liveness liveness = inputs.liveness();
-    if (inputs.roster().getSettings().schedule().siteTimeout() != null) {
-      // A region that hears no site may be the one that is cut off, so it keeps its paid releases.
-      boolean isIsolated =
-          round.getChildrenList().stream()
-              .map(Child::getId)
-              .allMatch(liveness.silentIds()::contains);
-      return isIsolated && GrantPolicy.hasGrants(round) ? Set.of() : liveness.absentIds();
+    Set<String> absentIds = getAbsentIds(round, liveness);
+if (inputs.roster().getSettings().schedule().siteTimeout() != null || getNationalPhase(round, inputs) == Phase.PHASE_OPEN) {
+      return absentIds;
     }
-    if (getNationalPhase(round, inputs) == Phase.PHASE_OPEN) {
-      return liveness.absentIds();
-    }
-    if (inputs.directive().getRound() != round.getNumber()) {
+if (inputs.directive().getRound() != round.getNumber()) {
       return Set.of();
     }
     return switch (inputs.directive().getSealRule()) {
       case SEAL_WITHOUT_SILENT_SITES -> liveness.silentIds();
-      case SEAL_WITHOUT_ABSENT_SITES -> liveness.absentIds();
+      case SEAL_WITHOUT_ABSENT_SITES -> absentIds;
       case SEAL_WITH_ALL_SITES, UNRECOGNIZED -> Set.of();
     };
   }

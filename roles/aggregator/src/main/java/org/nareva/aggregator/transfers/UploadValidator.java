@@ -63,7 +63,7 @@ final class UploadValidator {
     if (receipt.isPresent()) {
       return Reservation.newBuilder()
           .setOffset(offer.getPayload().getSize())
-          .setReceipt(receipt.get())
+          .setReceipt(confirmReceipt(receipt.get()))
           .build();
     }
     Rounds.requireCollecting(round, offer.getRound());
@@ -117,7 +117,13 @@ final class UploadValidator {
     replica.commit(
         Commands.forChild(round.getNumber(), child.getId()).setAccept(offer.getPayload()).build(),
         List.of(getPayloadId(offer)));
-    return createReceipt(round, child);
+    return confirmReceipt(createReceipt(round, child));
+  }
+
+  /** Returns {@code receipt} once it may be sent. */
+  Receipt confirmReceipt(Receipt receipt) throws InterruptedException {
+    role.confirmAcceptance(receipt.getRound(), receipt.getChildId());
+    return receipt;
   }
 
   private ShareBundle verifyPayload(Child child, RoundSpec spec, List<Header> headers)

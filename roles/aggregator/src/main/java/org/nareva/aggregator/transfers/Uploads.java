@@ -174,7 +174,7 @@ final class Uploads {
         Optional<Receipt> receipt =
             UploadValidator.findReceipt(replica.getRound(), chunk.getRound(), childId);
         if (receipt.isPresent() && !isCopy) {
-          sendReceipt(receipt.get());
+          sendReceipt(validator.confirmReceipt(receipt.get()));
           return;
         }
         upload = openUpload(chunk.getRound());

@@ -1,7 +1,6 @@
 package org.nareva.aggregator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.aggregator.state.TestRoster.getProposals;
 
 import java.nio.file.Path;
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.v1.FaultSearch;
 import org.nareva.config.Schedule;
 import org.nareva.documents.RoundSpec;
@@ -32,7 +30,6 @@ import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Version;
-import org.opentest4j.MultipleFailuresError;
 
 /** The national policy under the default schedule, for regions of 40, 10 and 10 sites. */
 class EarlySpecTest {
@@ -140,8 +137,8 @@ class EarlySpecTest {
   }
 
   @Test
-  void absentRegionWithARecordedHeaderIsAwaitedUntilGraceEnds() {
-    recordHeader("region-2-site-0");
+  void absentRegionWithARecordedReceiptIsAwaitedUntilGraceEnds() {
+    recordReceipt();
     deliverWithoutLastRegion();
     applyProposals(Duration.ofMinutes(14));
     assertThat(national.getRound().getPhase()).isEqualTo(Phase.PHASE_COLLECTING);
@@ -154,8 +151,8 @@ class EarlySpecTest {
   }
 
   @Test
-  void headerOfAnEarlierRoundDelaysNoManifest() {
-    recordHeader("region-2-site-0");
+  void receiptOfAnEarlierRoundDelaysNoManifest() {
+    recordReceipt();
     reportCounts(40, 10, 10);
     openNextRound();
     deliverWithoutLastRegion();
@@ -201,8 +198,6 @@ class EarlySpecTest {
     assertThat(getCheckedInCount()).isEqualTo(50);
   }
 
-
-
   @Test
   void omittedRegionsCountOnceTheyHaveOpenedTheRound() {
     openRoundAfter(Reason.BELOW_FLOOR);
@@ -232,14 +227,10 @@ class EarlySpecTest {
     reports.put(regionId, report.build());
   }
 
-  private void recordHeader(String siteId) {
-    Header header = Header.newBuilder().setSiteId(siteId).setRound(1).build();
-    var batch =
-        HeaderBatch.newBuilder()
-            .setRound(1)
-            .addHeaders(Signed.newBuilder().setBody(header.toByteString()));
-    national.apply(Commands.forRound(1).setRecordHeaders(batch));
+  private void recordReceipt() {
+    national.apply(Commands.forChild(national.getRound().getNumber(), "region-2").setRecordReceipts(ReceiptBatch.newBuilder().addSiteIds("region-2-site-0")));
   }
+
 
   private void deliverWithoutLastRegion() {
     deliverSummary("region-0", 40);

@@ -22,6 +22,8 @@ import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.RoundDirective;
+import org.nareva.protocol.v1.SealRule;
 import org.nareva.protocol.v1.Spec;
 import org.opentest4j.MultipleFailuresError;
 
@@ -32,10 +34,9 @@ import org.opentest4j.MultipleFailuresError;
 class FailureDetectorTest {
   private static final int NEVER = Integer.MAX_VALUE;
 
-  /** Only a short period lets a region seal before a silent site is absent. */
-  private static Roster shortPeriodRoster;
+  private static Roster roster;
 
-  private Roster roster = shortPeriodRoster;
+  private SealRule sealRule = SealRule.SEAL_WITHOUT_SILENT_SITES;
   private final TestGroup region = new TestGroup(Tier.REGIONAL);
   private Schedule schedule = Schedule.DEFAULT;
   private int failureMillis = NEVER;
@@ -45,13 +46,13 @@ class FailureDetectorTest {
 
   @BeforeAll
   static void createRoster(@TempDir Path directory) {
-    shortPeriodRoster = new TestRoster(directory, RegionalPolicyTest.SHORT_SCHEDULE).roster;
+    roster = new TestRoster(directory, Schedule.DEFAULT).roster;
   }
 
   @Test
-  void everySiteIsAwaitedUntilItIsAbsentUnderTheDefaultPeriod(@TempDir Path directory) {
-    roster = new TestRoster(directory, Schedule.DEFAULT).roster;
-    deliverAllButSiteZero(10, 14);
+  void everySiteIsAwaitedUntilItIsAbsentWithoutAMargin() {
+    sealRule = SealRule.SEAL_WITHOUT_ABSENT_SITES;
+    deliverAllButSiteZero(10);
 
     assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= -40_000)).isEqualTo(3250);
     assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= 2000)).isEqualTo(32_000);
@@ -61,16 +62,21 @@ class FailureDetectorTest {
 
   @ParameterizedTest
   @CsvSource({
-    "offline before the opening, 10, 14, -40000, 0",
-    "silent just before the opening, 10, 14, -10000, 3250",
-    "silent during the round, 10, 14, 2000, 5250",
-    "needed for the floor, 10, 19, 2000, 32000",
-    "needed for 8 sites, 8, 12, 2000, 32000",
-    "offline and needed for 8 sites, 8, 12, -40000, 3250"
+    "offline before the opening, 10, SEAL_WITHOUT_SILENT_SITES, -40000, 0",
+    "silent just before the opening, 10, SEAL_WITHOUT_SILENT_SITES, -10000, 3250",
+    "silent during the round, 10, SEAL_WITHOUT_SILENT_SITES, 2000, 5250",
+    "silent late in the round, 10, SEAL_WITHOUT_SILENT_SITES, 80000, 88000",
+    "needed for 8 sites only, 8, SEAL_WITHOUT_SILENT_SITES, 2000, 5250",
+    "needed for the margin, 10, SEAL_WITHOUT_ABSENT_SITES, 2000, 32000",
+    "needed for 8 sites and the margin, 8, SEAL_WITHOUT_ABSENT_SITES, 2000, 32000",
+    "offline and needed for the margin, 8, SEAL_WITHOUT_ABSENT_SITES, -40000, 3250",
+    "needed for the floor, 10, SEAL_WITH_ALL_SITES, 2000, 2147483647",
+    "needed for 8 sites and the floor, 8, SEAL_WITH_ALL_SITES, 2000, 2147483647"
   })
   void regionWaitsLongOnlyForANeededSite(
-      String description, int siteCount, int floor, int lastHeardMillis, int expectedMillis) {
-    deliverAllButSiteZero(siteCount, floor);
+      String description, int siteCount, SealRule rule, int lastHeardMillis, int expectedMillis) {
+    sealRule = rule;
+    deliverAllButSiteZero(siteCount);
 
     assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= lastHeardMillis))
         .as(description)
@@ -81,7 +87,7 @@ class FailureDetectorTest {
   void explicitTimeoutAppliesToANeededSiteToo() {
     Duration timeout = Duration.ofSeconds(5);
     schedule = new Schedule(Duration.ZERO, timeout, timeout, timeout, timeout, 0, false);
-    deliverAllButSiteZero(8, 12);
+    deliverAllButSiteZero(8);
 
     assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= 2000)).isEqualTo(7000);
     assertThat(findDecisionTime((site, _) -> site > 0)).isEqualTo(5000);
@@ -89,7 +95,7 @@ class FailureDetectorTest {
 
   @Test
   void siteIsAwaitedThroughAnOutageOfTwoSecondsAndAReconnection() {
-    deliverAllButSiteZero(10, 14);
+    deliverAllButSiteZero(10);
 
     assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= 1000 || millis >= 4250))
         .isEqualTo(NEVER);
@@ -98,7 +104,7 @@ class FailureDetectorTest {
   @Test
   void regionWithoutFollowersAwaitsARetransmissionAfterAnOutageOfTwoSeconds() {
     hasFollowers = false;
-    deliverAllButSiteZero(10, 14);
+    deliverAllButSiteZero(10);
     assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= 1000 || millis >= 5500))
         .isEqualTo(NEVER);
     assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= 1000)).isEqualTo(6250);
@@ -106,14 +112,14 @@ class FailureDetectorTest {
 
   @Test
   void leaderThatHearsNobodyWaitsTenSecondsMore() {
-    deliverAllButSiteZero(10, 14);
+    deliverAllButSiteZero(10);
 
     assertThat(findDecisionTime((_, millis) -> millis <= 1000)).isEqualTo(14_250);
   }
 
   @Test
   void commonDelaysExtendTheTimeoutByAtMostFiveSeconds() {
-    deliverAllButSiteZero(10, 14);
+    deliverAllButSiteZero(10);
     Set<Integer> overloadedTimes = Set.of(2000, 7000, 15_000, 23_000);
 
     assertThat(
@@ -126,7 +132,7 @@ class FailureDetectorTest {
 
   @Test
   void ownDelayExtendsTheTimeoutByAtMostTwoSecondsAndIsForgotten() {
-    deliverAllButSiteZero(10, 14);
+    deliverAllButSiteZero(10);
 
     assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= 0 || millis == 3000))
         .isEqualTo(3000 + 3250 + 2000);
@@ -140,7 +146,7 @@ class FailureDetectorTest {
   @CsvSource({"1000, 2000, 2500, 4750", "1000, 4000, 9000, 10000"})
   void newLeaderOmitsOnlyTheTimeWithoutALeaderAndWaitsAtLeastOneSecond(
       int lastHeardMillis, int failure, int election, int expectedMillis) {
-    deliverAllButSiteZero(10, 14);
+    deliverAllButSiteZero(10);
     failureMillis = failure;
     recoveryMillis = election;
     changesLeader = true;
@@ -151,7 +157,7 @@ class FailureDetectorTest {
 
   @Test
   void stalledLeaderFirstReadsTheMessagesThatWait() {
-    deliverAllButSiteZero(10, 14);
+    deliverAllButSiteZero(10);
     failureMillis = 1000;
     recoveryMillis = 60_000;
 
@@ -162,7 +168,8 @@ class FailureDetectorTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void regionKeepsItsReceiptsWhileItsSitesReconnectAfterItsOwnOutage(boolean isPaused) {
-    deliverAllButSiteZero(8, 12);
+    sealRule = SealRule.SEAL_WITHOUT_ABSENT_SITES;
+    deliverAllButSiteZero(8);
     failureMillis = isPaused ? 1000 : NEVER;
     recoveryMillis = 50_000;
     assertThat(
@@ -296,7 +303,7 @@ class FailureDetectorTest {
       value = "only earlier delays extend the timeout",
       withExceptions = MultipleFailuresError.class)
   void liveSiteIsAwaitedThroughItsFirstLongDelay() {
-    deliverAllButSiteZero(10, 14);
+    deliverAllButSiteZero(10);
 
     int sealMillis =
         findDecisionTime((site, millis) -> site > 0 || millis <= 1000 || millis >= 6000);
@@ -304,9 +311,9 @@ class FailureDetectorTest {
     assertSoftly(softly -> softly.assertThat(sealMillis).isEqualTo(NEVER));
   }
 
-  private void deliverAllButSiteZero(int siteCount, int floor) {
+  private void deliverAllButSiteZero(int siteCount) {
     region.apply(region.createOpen(2, siteCount));
-    Spec spec = Spec.newBuilder().setCheckedIn(20).setFloor(floor).build();
+    Spec spec = Spec.newBuilder().setCheckedIn(20).setFloor(14).build();
     region.apply(Commands.createSpec(2, spec.toByteString()).toBuilder());
     for (int index = 1; index < siteCount; index++) {
       region.deliver(index, 1);
@@ -342,7 +349,15 @@ class FailureDetectorTest {
             detector.classifyChildren(ids, millis < 0 ? previous : round, schedule, clock);
         var inputs =
             new RegionalPolicy.Inputs(
-                roster, "region-0", Rounds.createView(round), false, liveness);
+                roster,
+                "region-0",
+                Rounds.createView(round),
+                false,
+                RoundDirective.newBuilder()
+                    .setRound(round.getNumber())
+                    .setSealRule(sealRule)
+                    .build(),
+                liveness);
         if (millis >= 0
             && !TestRoster.getProposals(RegionalPolicy.decide(round, inputs)).isEmpty()) {
           return millis;

@@ -3,6 +3,19 @@ package org.nareva.aggregator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.GrantRequest;
+import org.nareva.protocol.v1.Reason;
+
 /** A region of exactly 8 sites, in which c0 asks for a grant. */
 class GrantPolicyTest {
   private final TestGroup region = new TestGroup(Tier.REGIONAL);
@@ -75,7 +88,8 @@ class GrantPolicyTest {
     Child site = region.getRound().getChildren(0);
     region.apply(Commands.createGrant(site, createRequest(1)).toBuilder());
 
-    region.assertRefused(Commands.createGrant(site, createRequest(2)).toBuilder(), Reason.ROUND_NOT_READY);
+    region.assertRefused(
+        Commands.createGrant(site, createRequest(2)).toBuilder(), Reason.ROUND_NOT_READY);
   }
 
   @Test
@@ -94,7 +108,8 @@ class GrantPolicyTest {
   void afterAWastedRoundEightSitesMustHaveTheirPayloads() {
     wasteRound();
     openRound();
-    reports.replaceAll((id, report) -> report.toBuilder().setBuiltRound(id.equals("c7") ? 1 : 2).build());
+    reports.replaceAll(
+        (id, report) -> report.toBuilder().setBuiltRound(id.equals("c7") ? 1 : 2).build());
     assertRefused(Reason.ROUND_NOT_READY);
 
     reports.put("c7", ChildReport.newBuilder().setBuiltRound(2).build());
@@ -133,21 +148,31 @@ class GrantPolicyTest {
   }
 
   private void wasteRound() {
-    region.apply(Commands.createGrant(region.getRound().getChildren(0), createRequest(1)).toBuilder());
+    region.apply(
+        Commands.createGrant(region.getRound().getChildren(0), createRequest(1)).toBuilder());
     region.apply(Commands.createSeal(region.getRound().getNumber()).toBuilder());
   }
 
   private GrantRequest createRequest(long processId) {
-    return GrantRequest.newBuilder().setRound(region.getRound().getNumber()).setProcessId(processId).build();
+    return GrantRequest.newBuilder()
+        .setRound(region.getRound().getNumber())
+        .setProcessId(processId)
+        .build();
   }
 
   private void assertRefused(Reason expected) {
-    assertThatExceptionOfType(RefusedException.class).isThrownBy(this::decideGrant).extracting(RefusedException::getReason).isEqualTo(expected);
+    assertThatExceptionOfType(RefusedException.class)
+        .isThrownBy(this::decideGrant)
+        .extracting(RefusedException::getReason)
+        .isEqualTo(expected);
   }
 
   private Duration decideGrant() {
     var liveness = new Liveness(reports, Set.of(), Set.of());
     return GrantPolicy.decideGrant(
-        region.getRound(), "c0", createRequest(1), new GrantPolicy.Inputs(lease, "", hasBlockedDisk, liveness, contactAges, otherGrantAge));
+        region.getRound(),
+        "c0",
+        createRequest(1),
+        new GrantPolicy.Inputs(lease, "", hasBlockedDisk, liveness, contactAges, otherGrantAge));
   }
 }

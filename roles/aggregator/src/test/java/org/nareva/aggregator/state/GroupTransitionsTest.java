@@ -16,6 +16,7 @@ import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.ReceiptBatch;
 import org.nareva.protocol.v1.Version;
 
 class GroupTransitionsTest {
@@ -187,5 +188,43 @@ class GroupTransitionsTest {
 
   private static Command.Builder createSave(Version.Builder version) {
     return Commands.forRound(1).setSave(version.build().toByteString());
+  }
+
+  @Test
+  void summaryThatOmitsARecordedReceiptIsRefused() {
+    var group = new TestGroup(Tier.NATIONAL);
+    group.openWithSpec(1, 2, 8);
+
+    group.apply(createReceipts("c0"));
+
+    group.assertRefused(
+        Commands.forChild(1, "c0").setReserve(TestGroup.createOffer(1, "sum", 8, 100)),
+        Reason.PAYLOAD_LOST);
+  }
+
+  @Test
+  void siteThatAReservedSummaryOmitsGetsNoReceipt() {
+    var group = new TestGroup(Tier.NATIONAL);
+    group.openWithSpec(1, 2, 8);
+
+    group.deliver(0, 8);
+
+    group.assertRefused(createReceipts("c0"), Reason.PAYLOAD_LOST);
+  }
+
+  @Test
+  void regionThatTheManifestOmitsGivesNoReceipt() {
+    var group = new TestGroup(Tier.NATIONAL);
+    group.openWithSpec(1, 2, 8);
+    group.deliver(0, 8);
+
+    group.apply(Commands.createSeal(1).toBuilder());
+
+    group.assertRefused(createReceipts("c1"), Reason.ROUND_CLOSED);
+  }
+
+  private static Command.Builder createReceipts(String regionId) {
+    return Commands.forChild(1, regionId)
+        .setRecordReceipts(ReceiptBatch.newBuilder().addSiteIds("site"));
   }
 }

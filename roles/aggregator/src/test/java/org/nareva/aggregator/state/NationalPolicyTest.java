@@ -7,12 +7,10 @@ import static org.nareva.aggregator.state.TestRoster.getProposals;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,9 +28,8 @@ import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.ControlRequest;
-import org.nareva.protocol.v1.Header;
-import org.nareva.protocol.v1.HeaderBatch;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RegionProgress;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Version;
 
@@ -321,20 +318,6 @@ class NationalPolicyTest {
     assertThat(getProposals(decideActions(ZERO))).noneMatch(Command::hasSetSpec);
   }
 
-
-
-
-
-
-
-
-
-
-
-
-
-
-
   @ParameterizedTest
   @CsvSource({"false, 0", "true, 1"})
   void refusedRoundCountsAsPaidOnlyAfterAGrant(boolean hasGrants, int expectedCount) {
@@ -349,19 +332,6 @@ class NationalPolicyTest {
     assertThat(national.getRound().getRefusal().getReason()).isEqualTo(Reason.BELOW_FLOOR);
     assertThat(national.state.getUnservedPaidRounds()).isEqualTo(expectedCount);
   }
-
-
-
-
-
-
-
-
-
-
-
-
-
 
   private void openAndRefuse(long round) {
     national.apply(national.createOpen(round, 2));

@@ -2,6 +2,29 @@ package org.nareva.aggregator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.config.Roster;
+import org.nareva.config.Schedule;
+import org.nareva.protocol.v1.CheckIn;
+import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.RegionProgress;
+import org.nareva.protocol.v1.RoundDirective;
+import org.nareva.protocol.v1.SealRule;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.Spec;
+
 /** Four regions of 10 sites, c0 to c3. */
 class NationalTallyTest {
   private static final Duration DEADLINE = Schedule.DEFAULT.deadline();
@@ -25,7 +48,14 @@ class NationalTallyTest {
   @Test
   void leaseEndsWithTheOldestReportThatTheFloorNeeds() {
     openRound(27);
-    contactAges.putAll(Map.of("c1", Duration.ofMillis(100), "c2", Duration.ofMillis(700), "c3", Duration.ofSeconds(2)));
+    contactAges.putAll(
+        Map.of(
+            "c1",
+            Duration.ofMillis(100),
+            "c2",
+            Duration.ofMillis(700),
+            "c3",
+            Duration.ofSeconds(2)));
     assertThat(createDirective().getLeaseMillis()).isEqualTo(1100);
 
     contactAges.put("c2", GrantPolicy.MAX_EVIDENCE_AGE);
@@ -103,7 +133,8 @@ class NationalTallyTest {
     national.state = national.state.toBuilder().setUnservedPaidRounds(1).build();
     assertDenied("floor of 27");
 
-    List.of("c0", "c1", "c2").forEach(id -> editProgress(id, progress -> progress.setBuiltSiteCount(9)));
+    List.of("c0", "c1", "c2")
+        .forEach(id -> editProgress(id, progress -> progress.setBuiltSiteCount(9)));
 
     assertThat(createDirective().getLeaseMillis()).isPositive();
   }
@@ -119,7 +150,8 @@ class NationalTallyTest {
     "31, 8, 8, 8, 8, SEAL_WITHOUT_SILENT_SITES",
     "33, 8, 8, 8, 8, SEAL_WITH_ALL_SITES"
   })
-  void sealRuleFollowsTheReceipts(int floor, int own, int first, int second, int third, SealRule expected) {
+  void sealRuleFollowsTheReceipts(
+      int floor, int own, int first, int second, int third, SealRule expected) {
     openRound(floor);
 
     reportReceipts(own, first, second, third);
@@ -152,10 +184,15 @@ class NationalTallyTest {
 
   @ParameterizedTest
   @CsvSource({"false, 32, SEAL_WITHOUT_ABSENT_SITES", "true, 40, SEAL_WITH_ALL_SITES"})
-  void onlyAPaidRoundAwaitsAbsentSites(boolean hasGrants, int expectedCount, SealRule expectedRule) {
+  void onlyAPaidRoundAwaitsAbsentSites(
+      boolean hasGrants, int expectedCount, SealRule expectedRule) {
     openRound(35);
 
-    Set.copyOf(reports.keySet()).forEach(id -> editProgress(id, progress -> progress.setPresentSiteCount(8).setHasGrants(hasGrants)));
+    Set.copyOf(reports.keySet())
+        .forEach(
+            id ->
+                editProgress(
+                    id, progress -> progress.setPresentSiteCount(8).setHasGrants(hasGrants)));
 
     assertThat(createTally().countPossibleSites(Schedule.DEFAULT)).isEqualTo(expectedCount);
     assertThat(createDirective().getSealRule()).isEqualTo(expectedRule);
@@ -165,10 +202,17 @@ class NationalTallyTest {
     national.apply(national.createOpen(1, 4));
     Spec spec = Spec.newBuilder().setFloor(floor).addAllRoundKeys(roundKeys).build();
     national.apply(Commands.createSpec(1, spec.toByteString()).toBuilder());
-    var progress = RegionProgress.newBuilder().setRound(1).setLiveSiteCount(10).setPresentSiteCount(10).setPossibleSiteCount(10);
+    var progress =
+        RegionProgress.newBuilder()
+            .setRound(1)
+            .setLiveSiteCount(10)
+            .setPresentSiteCount(10)
+            .setPossibleSiteCount(10);
     var checkIn = CheckIn.newBuilder().setSiteCount(10).setIsComplete(true);
     for (Child region : national.getRound().getChildrenList()) {
-      reports.put(region.getId(), ChildReport.newBuilder().setCheckIn(checkIn).setProgress(progress).build());
+      reports.put(
+          region.getId(),
+          ChildReport.newBuilder().setCheckIn(checkIn).setProgress(progress).build());
       contactAges.put(region.getId(), Duration.ZERO);
     }
   }
@@ -176,13 +220,16 @@ class NationalTallyTest {
   private void reportReceipts(int... counts) {
     for (int index = 0; index < counts.length; index++) {
       int count = counts[index];
-      editProgress("c" + index, progress -> progress.setAcceptedSiteCount(count).setHasGrants(true));
+      editProgress(
+          "c" + index, progress -> progress.setAcceptedSiteCount(count).setHasGrants(true));
     }
   }
 
   private void editProgress(String regionId, UnaryOperator<RegionProgress.Builder> edit) {
     ChildReport report = reports.get(regionId);
-    reports.put(regionId, report.toBuilder().setProgress(edit.apply(report.getProgress().toBuilder())).build());
+    reports.put(
+        regionId,
+        report.toBuilder().setProgress(edit.apply(report.getProgress().toBuilder())).build());
   }
 
   private void assertDenied(String expectedCause) {

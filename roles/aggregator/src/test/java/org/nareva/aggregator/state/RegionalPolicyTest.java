@@ -6,7 +6,6 @@ import static org.nareva.aggregator.state.TestRoster.getProposals;
 
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -31,9 +30,6 @@ import org.nareva.protocol.v1.SealRule;
 
 class RegionalPolicyTest {
   private static final ByteString SPEC = TestGroup.createSpec(8);
-  private static final Duration TIMEOUT = Duration.ofMinutes(1);
-  static final Schedule SHORT_SCHEDULE =
-      new Schedule(Duration.ofSeconds(30), TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, 0, false);
   private static Roster roster;
 
   private final TestGroup region = new TestGroup(Tier.REGIONAL);

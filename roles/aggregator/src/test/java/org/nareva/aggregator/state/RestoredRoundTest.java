@@ -22,6 +22,7 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.RoundDirective;
 import org.nareva.protocol.v1.RoundResult;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Spec;
@@ -99,6 +100,11 @@ class RestoredRoundTest {
   private static RegionalPolicy.Inputs createInputs(
       RoundView view, Map<String, ChildReport> reports) {
     return new RegionalPolicy.Inputs(
-        roster, "region-0", view, true, new Liveness(reports, Set.of(), Set.of()));
+        roster,
+        "region-0",
+        view,
+        true,
+        RoundDirective.getDefaultInstance(),
+        new Liveness(reports, Set.of(), Set.of()));
   }
 }

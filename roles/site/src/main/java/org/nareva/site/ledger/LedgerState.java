@@ -16,7 +16,8 @@ public record LedgerState(
     long totalSpent,
     @Nullable LedgerEntry lastEntry,
     long closedRound,
-    @Nullable SpendDoubt lastDoubt, int undeliveredCount) {
+    @Nullable SpendDoubt lastDoubt,
+    int undeliveredCount) {
   public static final LedgerState EMPTY = new LedgerState(0, null, 0, null, 0);
 
   /** Returns the highest round with a release, or 0. */
@@ -69,11 +70,14 @@ public record LedgerState(
   /** Returns the state after {@code entry} is added, or replaced by a copy with a receipt. */
   public LedgerState withEntry(LedgerEntry entry) {
     Header header = entry.getHeader();
-boolean isNewRelease = entry.origin() == LedgerEntry.Origin.DRAWN && header.getRound() > getLastRound();
+    boolean isNewRelease =
+        entry.origin() == LedgerEntry.Origin.DRAWN && header.getRound() > getLastRound();
     return new LedgerState(
         Math.max(totalSpent, header.getTotalSpent()),
         header.getRound() >= getLastRound() ? entry : lastEntry,
-        closedRound, lastDoubt, entry.receipt() != null ? 0 : undeliveredCount + (isNewRelease ? 1 : 0));
+        closedRound,
+        lastDoubt,
+        entry.receipt() != null ? 0 : undeliveredCount + (isNewRelease ? 1 : 0));
   }
 
   public LedgerState withClosedRound(long round) {

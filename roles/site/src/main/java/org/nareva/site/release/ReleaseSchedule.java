@@ -20,9 +20,9 @@ public record ReleaseSchedule(
   private static final int VALUES_BUILT_PER_SECOND = 4_000_000;
 
   /** Covers a round trip, a regional commit and the ledger's commit. */
-private static final Duration GRANT_LEAD_TIME = Duration.ofMillis(750);
+  private static final Duration GRANT_LEAD_TIME = Duration.ofMillis(750);
 
-public static ReleaseSchedule create(Duration duration, int dimension) {
+  public static ReleaseSchedule create(Duration duration, int dimension) {
     Duration buildTime =
         Comparators.min(
             duration.dividedBy(4),
@@ -54,6 +54,7 @@ public static ReleaseSchedule create(Duration duration, int dimension) {
 
   /** Returns the time that a release has to upload, less a quarter for the model's download. */
   public Duration getTrialTimeout(Duration deadline) {
-    return Comparators.max(deadline.minus(duration).multipliedBy(3).dividedBy(4), deadline.dividedBy(8));
+    return Comparators.max(
+        deadline.minus(duration).multipliedBy(3).dividedBy(4), deadline.dividedBy(8));
   }
 }

@@ -1,10 +1,8 @@
 package org.nareva.bench.node;
 
-import org.nareva.protocol.v1.GrantRequest;
-import java.time.Duration;
-
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.LongFunction;
@@ -16,6 +14,7 @@ import org.nareva.client.Upstream;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Receipt;
@@ -105,7 +104,8 @@ final class DropoutUpstream implements Upstream {
     return delegate.uploadTrial(size, timeout);
   }
 
-  @Override public Receipt deliver(Offer offer, Path payload) throws IOException, InterruptedException {
+  @Override
+  public Receipt deliver(Offer offer, Path payload) throws IOException, InterruptedException {
     Optional<Dropout.Phase> phase = dropoutByRound.apply(offer.getRound());
     if (phase.isEmpty()) {
       return delegate.deliver(offer, payload);
