@@ -1,21 +1,34 @@
 package org.nareva.keyholder;
 
+import io.grpc.BindableService;
 import io.grpc.ServerInterceptor;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.nareva.config.FirstStartMarker;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
+import org.nareva.keyholder.checkpoint.CheckpointFile;
+import org.nareva.keyholder.checkpoint.CheckpointSection;
+import org.nareva.keyholder.checkpoint.CheckpointService;
+import org.nareva.keyholder.checkpoint.HolderCheckpoint;
 import org.nareva.transport.RpcServer;
 
-/** A running key holder. It stores only the roster; closing it loses the round in progress. */
+/** A running key holder. It stores no secret, so closing it loses the round in progress. */
 public final class KeyHolderNode implements AutoCloseable {
+  private static final Duration DRAIN_CHECK_INTERVAL = Duration.ofMillis(50);
+
   private final RpcServer server;
+  private final DrainState drain;
   private final RoundTracker rounds;
 
-  private KeyHolderNode(RpcServer server, RoundTracker rounds) {
+  private KeyHolderNode(RpcServer server, DrainState drain, RoundTracker rounds) {
+    this.drain = drain;
     this.server = server;
     this.rounds = rounds;
   }
@@ -35,13 +48,40 @@ public final class KeyHolderNode implements AutoCloseable {
         event ->
             rounds.applyEvent(
                 event, config.getRoster().getSettings().schedule(), System.nanoTime());
-    var service = new KeyHolderService(config, state, roundListener.andThen(listener));
-    return new KeyHolderNode(RpcServer.start(config, List.of(service), interceptors), rounds);
+    Path marker = FirstStartMarker.getFile(config.getFile());
+    List<CheckpointSection> sections = List.of();
+    var checkpoint =
+        new HolderCheckpoint(
+            new CheckpointFile(config.getDataDirectory()),
+            config::getMembership,
+            sections,
+            Files.exists(marker),
+            new SecureRandom());
+    var service = new KeyHolderService(config, state, checkpoint, roundListener.andThen(listener));
+    List<BindableService> services =
+        List.of(
+            service,
+            new CheckpointService(checkpoint, () -> FirstStartMarker.deleteMarker(marker)));
+    return new KeyHolderNode(
+        RpcServer.start(config, services, interceptors), service.drain, rounds);
   }
 
   /** Returns the round since which a leader has needed this holder without a gap. */
   public OptionalLong findRoundInProgress() {
     return rounds.findRoundInProgress(System.nanoTime());
+  }
+
+  /** Returns whether the next holder may be restarted, as far as this one is concerned. */
+  public boolean isReady() {
+    return drain.isReady();
+  }
+
+  /** Issues no further key, and waits until {@link #close} would waste no release. */
+  public void drain() throws InterruptedException {
+    drain.startDrain();
+    while (!drain.mayStop()) {
+      Thread.sleep(DRAIN_CHECK_INTERVAL);
+    }
   }
 
   @Override

@@ -10,12 +10,15 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
+import org.nareva.keyholder.checkpoint.HolderCheckpoint;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.ApproveRequest;
 import org.nareva.protocol.v1.KeyHolderGrpc;
 import org.nareva.protocol.v1.KeyHolderStatus;
 import org.nareva.protocol.v1.KeyHolderStatusRequest;
+import org.nareva.protocol.v1.KeyUsageReply;
+import org.nareva.protocol.v1.KeyUsageReport;
 import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RosterFile;
@@ -35,9 +38,16 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
 
   private final NodeConfig config;
   private final KeyHolderState state;
+  private final HolderCheckpoint checkpoint;
+  final DrainState drain = new DrainState(System::nanoTime);
   private final Consumer<KeyHolderEvent> listener;
 
-  KeyHolderService(NodeConfig config, KeyHolderState state, Consumer<KeyHolderEvent> listener) {
+  KeyHolderService(
+      NodeConfig config,
+      KeyHolderState state,
+      HolderCheckpoint checkpoint,
+      Consumer<KeyHolderEvent> listener) {
+    this.checkpoint = checkpoint;
     this.config = config;
     this.state = state;
     this.listener = listener;
@@ -51,6 +61,8 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
         response,
         () -> {
           requireRosterVersion(request.getRosterVersion());
+          drain.admitKeyRequest(request.getRound());
+          checkpoint.recordKeyRound(request.getRound());
           Signed key = state.getRoundKey(request.getRound());
           listener.accept(new KeyHolderEvent.RoundKeyIssued(request.getRound()));
           return key;
@@ -97,6 +109,15 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
           listener.accept(new KeyHolderEvent.ShareSumReleased(request.getManifestHash()));
           return sum;
         });
+  }
+
+  @Override
+  public void reportKeyUsage(KeyUsageReport report, StreamObserver<KeyUsageReply> response) {
+    handleCall(
+        "ReportKeyUsage",
+        ROUND_CALLERS,
+        response,
+        () -> drain.applyReport(report, state.getStatus()));
   }
 
   @Override
