@@ -16,8 +16,8 @@ import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Phase;
-import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.RoundDirective;
+import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.SealRule;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Spec;
@@ -106,7 +106,16 @@ final class OutageRound {
       Liveness liveness =
           detector.classifyChildren(siteIds, state, schedule, new PolicyClock(nanos));
       var inputs =
-          new RegionalPolicy.Inputs(roster, "region-0", view, /* isLate= */ false, RoundDirective.newBuilder().setRound(ROUND_NUMBER).setSealRule(SealRule.SEAL_WITHOUT_SILENT_SITES).build(), liveness);
+          new RegionalPolicy.Inputs(
+              roster,
+              "region-0",
+              view,
+              /* isLate= */ false,
+              RoundDirective.newBuilder()
+                  .setRound(ROUND_NUMBER)
+                  .setSealRule(SealRule.SEAL_WITHOUT_SILENT_SITES)
+                  .build(),
+              liveness);
       if (RegionalPolicy.decide(state, inputs).contains(seal)) {
         return new Result(time, !state.getChildren(0).getAccepted());
       }

@@ -111,10 +111,18 @@ class GrantTest {
     wasteRelease(2);
 
     site.completeRound(3);
-    wasteRelease(4);
-    site.completeRound(5);
 
     assertThat(region.trialSizes).hasSize(1);
+  }
+
+  @Test
+  void receiptRestartsTheCountOfWastedReleases() throws Exception {
+    wasteRelease(1);
+    site.completeRound(2);
+
+    wasteRelease(3);
+
+    assertThat(site.getNode().getLedgerState().undeliveredCount()).isOne();
   }
 
   private void wasteRelease(long round) throws InterruptedException {

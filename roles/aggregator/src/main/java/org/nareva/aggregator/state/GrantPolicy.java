@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -107,7 +108,7 @@ public final class GrantPolicy {
   static RegionProgress createProgress(Round round, Liveness liveness) {
     int acceptedCount = Rounds.countAcceptedSites(round);
     Set<String> absentIds = RegionalPolicy.getAbsentIds(round, liveness);
-boolean isSealed = Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED);
+    boolean isSealed = Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED);
     ToIntFunction<Predicate<Child>> countSites =
         condition ->
             acceptedCount
@@ -121,8 +122,7 @@ boolean isSealed = Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED);
             countSites.applyAsInt(
                 site -> isLive(round, site, liveness) && hasPayload(round, site, liveness)))
         .setLiveSiteCount(countSites.applyAsInt(site -> isLive(round, site, liveness)))
-        .setPresentSiteCount(
-            countSites.applyAsInt(site -> !absentIds.contains(site.getId())))
+        .setPresentSiteCount(countSites.applyAsInt(site -> !absentIds.contains(site.getId())))
         .setPossibleSiteCount(countSites.applyAsInt(_ -> true))
         .setHasGrants(hasGrants(round))
         .build();

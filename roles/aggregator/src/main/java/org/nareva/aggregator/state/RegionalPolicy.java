@@ -226,7 +226,8 @@ public final class RegionalPolicy {
 
   /** A region that hears no site may be the one that is cut off, so it keeps its paid releases. */
   static Set<String> getAbsentIds(Round round, Liveness liveness) {
-    boolean isIsolated = round.getChildrenList().stream().map(Child::getId).allMatch(liveness.silentIds()::contains);
+    boolean isIsolated =
+        round.getChildrenList().stream().map(Child::getId).allMatch(liveness.silentIds()::contains);
     return isIsolated && GrantPolicy.hasGrants(round) ? Set.of() : liveness.absentIds();
   }
 
@@ -234,10 +235,11 @@ public final class RegionalPolicy {
   private static Set<String> selectOmissibleIds(Round round, Inputs inputs) {
     Liveness liveness = inputs.liveness();
     Set<String> absentIds = getAbsentIds(round, liveness);
-if (inputs.roster().getSettings().schedule().siteTimeout() != null || getNationalPhase(round, inputs) == Phase.PHASE_OPEN) {
+    if (inputs.roster().getSettings().schedule().siteTimeout() != null
+        || getNationalPhase(round, inputs) == Phase.PHASE_OPEN) {
       return absentIds;
     }
-if (inputs.directive().getRound() != round.getNumber()) {
+    if (inputs.directive().getRound() != round.getNumber()) {
       return Set.of();
     }
     return switch (inputs.directive().getSealRule()) {

@@ -23,12 +23,10 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
-import org.nareva.protocol.v1.Header;
-import org.nareva.protocol.v1.HeaderBatch;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
-import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.ReceiptBatch;
 import org.nareva.protocol.v1.Version;
 
 /** The national policy under the default schedule, for regions of 40, 10 and 10 sites. */
@@ -228,9 +226,10 @@ class EarlySpecTest {
   }
 
   private void recordReceipt() {
-    national.apply(Commands.forChild(national.getRound().getNumber(), "region-2").setRecordReceipts(ReceiptBatch.newBuilder().addSiteIds("region-2-site-0")));
+    national.apply(
+        Commands.forChild(national.getRound().getNumber(), "region-2")
+            .setRecordReceipts(ReceiptBatch.newBuilder().addSiteIds("region-2-site-0")));
   }
-
 
   private void deliverWithoutLastRegion() {
     deliverSummary("region-0", 40);
