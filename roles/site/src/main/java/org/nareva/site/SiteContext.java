@@ -42,6 +42,7 @@ record SiteContext(
     TrainerRetrial retrial,
     WorkspacePool workspaces,
     Standby standby,
+    TrialUpload trialUpload,
     Optional<RecordsMonitor> recordsMonitor,
     UnpaidTrainingLimit unpaidTrainingLimit,
     Upstream upstream,
@@ -109,6 +110,9 @@ record SiteContext(
     }
     if (retrial.findRunningThread().isPresent()) {
       return Readiness.TRAINER_FAILED;
+    }
+    if (trialUpload.isPending(ledger.getLastKnownState())) {
+      return Readiness.TRIAL_UPLOAD_PENDING;
     }
     Settings settings = config.getRoster().getSettings();
     return ReleaseSchedule.create(training.getDuration(), settings.dimension())

@@ -19,10 +19,12 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
+import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SpendRecord;
@@ -34,14 +36,22 @@ final class FakeRegion implements Upstream {
   enum Stall {
     NONE,
     MID_DOWNLOAD,
+    BEFORE_GRANT,
     MID_UPLOAD,
     BEFORE_RECEIPT
   }
+
+  static final Duration GRANT_VALIDITY = Duration.ofMillis(1800);
 
   final List<ChildReport> reports = new CopyOnWriteArrayList<>();
   final List<Long> downloadOffsets = new ArrayList<>();
   final Map<Long, Signed> reservations = new HashMap<>();
   final Map<Long, ByteString> uploads = new HashMap<>();
+  final List<Long> grantRequestNanos = new CopyOnWriteArrayList<>();
+  final List<Long> trialSizes = new CopyOnWriteArrayList<>();
+  volatile Duration grantValidity = GRANT_VALIDITY;
+  volatile Refusal grantRefusal;
+  volatile boolean passesTrials = true;
   long uploadedByteCount;
 
   private RoundView view = RoundView.getDefaultInstance();
@@ -130,6 +140,31 @@ final class FakeRegion implements Upstream {
       reports.add(subscriber.takeReport());
     }
     notifyAll();
+  }
+
+  @Override
+  public synchronized long requestGrant(GrantRequest request) throws InterruptedException {
+    grantRequestNanos.add(System.nanoTime());
+    notifyAll();
+    blockAt(Stall.BEFORE_GRANT);
+    if (grantRefusal != null) {
+      throw new RefusedException(grantRefusal);
+    }
+    return System.nanoTime() + grantValidity.toNanos();
+  }
+
+  synchronized void awaitGrantRequests(int expectedCount) throws InterruptedException {
+    waitUntil(() -> grantRequestNanos.size() >= expectedCount);
+  }
+
+  synchronized void awaitBuiltRound(long round) throws InterruptedException {
+    waitUntil(() -> !reports.isEmpty() && reports.getLast().getBuiltRound() == round);
+  }
+
+  @Override
+  public boolean uploadTrial(long size, Duration timeout) {
+    trialSizes.add(size);
+    return passesTrials;
   }
 
   @Override

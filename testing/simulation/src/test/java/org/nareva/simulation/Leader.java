@@ -1,6 +1,7 @@
 package org.nareva.simulation;
 
 import com.google.common.base.Throwables;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -70,12 +71,17 @@ abstract class Leader {
 
   abstract void verifyOffer(String childId, Offer offer, RoundSpec spec);
 
-  /** Returns {@code view} without a spec that a probation withholds from the child. */
-  abstract RoundView restrictSpec(RoundView view, String childId);
+  /** Returns {@code view} without a spec that the child may not get, and with its directive. */
+  abstract RoundView completeView(RoundView view, String childId, ChildReport report);
 
   /** Runs between a payload's arrival and its acceptance. */
   CompletableFuture<?> relayShares(Offer offer, Payload payload) {
     return CompletableFuture.completedFuture(null);
+  }
+
+  /** Runs between an acceptance and its receipt. */
+  CompletableFuture<Boolean> confirmAcceptance(String childId, Offer offer) {
+    return CompletableFuture.completedFuture(true);
   }
 
   /** Evaluates the policy soon. As in the leader loop, only events and deadlines do so. */
@@ -119,7 +125,11 @@ abstract class Leader {
     }
   }
 
-  private long getNowNanos() {
+  final Map<String, Duration> getContactAges() {
+    return detector.getContactAges(getNowNanos());
+  }
+
+  final long getNowNanos() {
     return TimeUnit.MILLISECONDS.toNanos(scheduler.getNowMillis());
   }
 
@@ -150,15 +160,17 @@ abstract class Leader {
       raiseSignal();
     }
     return CompletableFuture.completedFuture(
-        restrictSpec(
-            Rounds.addChildFields(Rounds.createView(state.getRound()), state, childId), childId));
+        completeView(
+            Rounds.addChildFields(Rounds.createView(state.getRound()), state, childId),
+            childId,
+            report));
   }
 
   /** Returns whether the offer is already accepted. */
   final CompletableFuture<Boolean> handleReserve(String childId, Offer offer) {
     recordActivity(childId);
     if (isAccepted(childId, offer)) {
-      return CompletableFuture.completedFuture(true);
+      return confirmAcceptance(childId, offer);
     }
     Round round = state.getRound();
     Rounds.requireCollecting(round, offer.getRound());
@@ -190,7 +202,9 @@ abstract class Leader {
     group.payloads.put(payload.reference(), payload);
     Command accept =
         Commands.forChild(offer.getRound(), childId).setAccept(payload.reference()).build();
-    return relayShares(offer, payload).thenCompose(_ -> commitCommand(accept)).thenApply(_ -> true);
+    return relayShares(offer, payload)
+        .thenCompose(_ -> commitCommand(accept))
+        .thenCompose(_ -> confirmAcceptance(childId, offer));
   }
 
   /** Returns the sum of the accepted payloads, with their shares. */

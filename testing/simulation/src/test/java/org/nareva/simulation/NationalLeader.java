@@ -16,9 +16,11 @@ import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.NationalPolicy;
+import org.nareva.aggregator.state.NationalTally;
 import org.nareva.aggregator.state.PaidRounds;
 import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.StoragePolicy;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Initialize;
@@ -33,10 +35,12 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Approvals;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundDirective;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareDelivery;
 import org.nareva.protocol.v1.ShareDeliveryReply;
@@ -47,7 +51,7 @@ import org.nareva.protocol.v1.Version;
 final class NationalLeader extends Leader {
   private static final int KEY_REFRESH_MILLIS = 500;
 
-  private Liveness lastLiveness = new Liveness(Map.of(), Set.of(), Set.of());
+  private @Nullable NationalTally tally;
   private long keyRound;
   private PaidRounds.@Nullable KeyReport keyReport;
   private int @Nullable [] previousAggregate;
@@ -63,7 +67,7 @@ final class NationalLeader extends Leader {
 
   @Override
   Set<Action> decideActions(Liveness liveness, PolicyClock clock) {
-    lastLiveness = liveness;
+    tally = null;
     if (!PaidRounds.isBaseVersionServed(state)) {
       // RestoreSchedule simulates the exchange with the witnesses.
       var prefix = WitnessedPrefix.newBuilder().setCount(state.getVersionsCount());
@@ -71,8 +75,7 @@ final class NationalLeader extends Leader {
           new Action.Propose(
               Commands.createRecovery(RecoveryCommand.newBuilder().setSetWitnessed(prefix))));
     }
-    return NationalPolicy.decide(
-        state,
+    var inputs =
         new NationalPolicy.Inputs(
             world.roster,
             keyRound == NationalPolicy.getKeyRound(state) ? keyReport : null,
@@ -80,7 +83,11 @@ final class NationalLeader extends Leader {
             liveness,
             TimeUnit.MILLISECONDS.toNanos(openedAtMillis),
             TimeUnit.MILLISECONDS.toNanos(phaseStartedAtMillis),
-            clock));
+            clock);
+    if (!StoragePolicy.isBeforeSpec(state.getRound())) {
+      tally = new NationalTally(state, inputs, /* hasBlockedDisk= */ false);
+    }
+    return NationalPolicy.decide(state, inputs);
   }
 
   @Override
@@ -101,10 +108,14 @@ final class NationalLeader extends Leader {
   }
 
   @Override
-  RoundView restrictSpec(RoundView view, String childId) {
-    return NationalPolicy.isAwaitingProbation(state.getRound(), lastLiveness)
-        ? view.toBuilder().setProbationSpec(view.getSpec()).clearSpec().build()
-        : view;
+  RoundView completeView(RoundView view, String childId, ChildReport report) {
+    if (tally == null) {
+      return view;
+    }
+    RoundDirective directive = tally.createDirective(childId, getContactAges(), getNowNanos());
+    return view.toBuilder()
+        .setDirective(directive.toBuilder().setReportSentAtNanos(report.getSentAtNanos()))
+        .build();
   }
 
   @Override

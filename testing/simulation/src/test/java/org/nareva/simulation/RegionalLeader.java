@@ -1,15 +1,17 @@
 package org.nareva.simulation;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.GrantPolicy;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.PolicyClock;
-import org.nareva.aggregator.state.Probation;
 import org.nareva.aggregator.state.RegionalPolicy;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Command;
@@ -21,7 +23,10 @@ import org.nareva.documents.RoundSpec;
 import org.nareva.documents.SiteHeader;
 import org.nareva.documents.VersionSignatures;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.ReceiptBatch;
+import org.nareva.protocol.v1.RoundDirective;
 import org.nareva.protocol.v1.RoundView;
 
 /** Runs the real {@link RegionalPolicy}. Mirrors the aggregator's {@code RegionalDuties}. */
@@ -30,6 +35,7 @@ final class RegionalLeader extends Leader {
 
   private ChildReport report = ChildReport.getDefaultInstance();
   private RegionalPolicy.Inputs inputs;
+  private RoundDirective directive = RoundDirective.getDefaultInstance();
   private RoundView nationalView = RoundView.getDefaultInstance();
 
   RegionalLeader(World world, Group group, String name) {
@@ -46,7 +52,7 @@ final class RegionalLeader extends Leader {
   Set<Action> decideActions(Liveness liveness, PolicyClock clock) {
     inputs =
         new RegionalPolicy.Inputs(
-            world.roster, group.id, nationalView, /* isLate= */ false, liveness);
+            world.roster, group.id, nationalView, /* isLate= */ false, directive, liveness);
     report = RegionalPolicy.createReport(state.getRound(), inputs);
     return RegionalPolicy.decide(state.getRound(), inputs);
   }
@@ -54,7 +60,7 @@ final class RegionalLeader extends Leader {
   @Override
   CompletableFuture<?> performAction(Action action, Task task) {
     return switch ((Action.Regional) action) {
-      case Action.CopyVersionFiles _, Action.CheckReceipts _ ->
+      case Action.CopyVersionFiles _, Action.CheckReceipts _, Action.UploadTrial _ ->
           throw new IllegalStateException("RegionalPolicy does not return " + action);
       case Action.FetchModelAndOpen _ ->
           commitCommand(addBaseVersion(RegionalPolicy.createOpening(state.getRound(), inputs)));
@@ -64,10 +70,46 @@ final class RegionalLeader extends Leader {
   }
 
   @Override
-  RoundView restrictSpec(RoundView view, String childId) {
-    return Probation.mayOfferSpec(state.getRound(), childId, nationalView)
+  RoundView completeView(RoundView view, String childId, ChildReport report) {
+    return RegionalPolicy.mayOfferSpec(state.getRound(), nationalView)
         ? view
         : view.toBuilder().clearSpec().build();
+  }
+
+  @Override
+  CompletableFuture<Boolean> confirmAcceptance(String childId, Offer offer) {
+    Command command =
+        Commands.forChild(offer.getRound(), group.id)
+            .setRecordReceipts(ReceiptBatch.newBuilder().addSiteIds(childId))
+            .build();
+    return loop.callOnce(
+            name + " RecordReceipts", () -> world.national.discoverLeader().commitCommand(command))
+        .thenApply(_ -> true);
+  }
+
+  /** Returns the time at which the grant expires. Each simulated site has one process. */
+  CompletableFuture<Long> handleGrantRequest(String siteId, GrantRequest request) {
+    var _ = decideGrant(siteId, request);
+    return commitCommand(Commands.createGrant(Rounds.getChild(state.getRound(), siteId), request))
+        .thenApply(_ -> getNowNanos() + decideGrant(siteId, request).toNanos());
+  }
+
+  private Duration decideGrant(String siteId, GrantRequest request) {
+    Duration lease =
+        Duration.ofMillis(
+                directive.getRound() == request.getRound() ? directive.getLeaseMillis() : 0)
+            .minusNanos(getNowNanos() - directive.getReportSentAtNanos());
+    return GrantPolicy.decideGrant(
+        state.getRound(),
+        siteId,
+        request,
+        new GrantPolicy.Inputs(
+            scheduler.mutation == Mutation.IGNORE_LEASE ? GrantPolicy.MAX_EVIDENCE_AGE : lease,
+            directive.getDenial(),
+            /* hasBlockedDisk= */ false,
+            inputs == null ? new Liveness(Map.of(), Set.of(), Set.of()) : inputs.liveness(),
+            getContactAges(),
+            /* otherGrantAge= */ Duration.ofDays(1)));
   }
 
   @Override
@@ -107,22 +149,23 @@ final class RegionalLeader extends Leader {
     task.runOperation(
         () -> deliverOffer(task, world.national, group.id, offer, () -> summary),
         _ -> outcome.complete(Commands.forRound(number).setConfirmDelivery(Commands.MARKER)),
-        refusal ->
-            outcome.complete(
-                Commands.forRound(number)
-                    .setRefuse(
-                        RegionalPolicy.selectSummaryRefusal(
-                            number, refusal.getRefusal(), nationalView))));
+        refusal -> outcome.complete(Commands.forRound(number).setRefuse(refusal.getRefusal())));
     return outcome.thenCompose(command -> commitCommand(command.build()));
   }
 
   private void sendHeartbeats() {
+    ChildReport stamped = report.toBuilder().setSentAtNanos(getNowNanos()).build();
     loop.runOperation(
         () ->
             loop.callWithRetry(
                 name + " Report",
-                () -> world.national.discoverLeader().handleReport(group.id, report)),
+                () -> world.national.discoverLeader().handleReport(group.id, stamped)),
         view -> {
+          if (view.getDirective().getSealRule() != directive.getSealRule()
+              || view.getDirective().getRound() != directive.getRound()) {
+            raiseSignal();
+          }
+          directive = view.getDirective();
           if (RoundSubscription.isLater(view, nationalView)) {
             nationalView = view;
             raiseSignal();

@@ -14,6 +14,8 @@ enum Rule {
   P4_CAP,
   P6_RECEIPT,
   P7_OWN_ROUND,
+  /** No site pays 2 s after either tier has closed the round. */
+  P9_FRESH_GRANT,
   MONOTONIC_VERSIONS,
   MONOTONIC_ROUNDS,
   /** A snapshot and the log after it reproduce the state. */

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.RoundSubscription;
 import org.nareva.config.Member;
@@ -21,6 +22,7 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
@@ -84,7 +86,7 @@ final class SimulatedSite {
     ledger = LedgerState.EMPTY;
     getDisk().entries().forEach(entry -> ledger = ledger.withEntry(entry));
     if (scheduler.mutation == Mutation.REDRAW_AFTER_RESTART) {
-      ledger = new LedgerState(ledger.totalSpent(), null, 0, null);
+      ledger = new LedgerState(ledger.totalSpent(), null, 0, null, 0);
     }
     sendHeartbeats();
   }
@@ -152,7 +154,7 @@ final class SimulatedSite {
       }
       case SiteAction.Download download -> continueWith(progress.withModel(download.model()));
       case SiteAction.AwaitSpec _ -> scheduleAction();
-      case SiteAction.Draw draw -> recordRelease(draw);
+      case SiteAction.Draw draw -> requestGrant(draw);
       case SiteAction.Deliver deliver -> deliverRelease(deliver.entry());
       case SiteAction.Decline decline -> declineRound(new RefusedException(decline.refusal()));
       case SiteAction.Finish _ -> {
@@ -166,6 +168,27 @@ final class SimulatedSite {
   private void continueWith(RoundProgress next) {
     progress = next;
     scheduleAction();
+  }
+
+  private void requestGrant(SiteAction.Draw draw) {
+    long round = draw.spec().getRound();
+    GrantRequest request = GrantRequest.newBuilder().setRound(round).setProcessId(1).build();
+    outcome = outcome.toBuilder().setBuiltRound(round).build();
+    worker.runOperation(
+        () ->
+            worker.callWithRetry(
+                id + " RequestGrant",
+                () -> ((RegionalLeader) region.discoverLeader()).handleGrantRequest(id, request)),
+        expiryNanos -> {
+          if (TimeUnit.MILLISECONDS.toNanos(scheduler.getNowMillis()) < expiryNanos) {
+            world.oracle.checkPayment(region.id, round);
+            recordRelease(draw);
+          } else {
+            scheduler.incrementCounter("grant expired");
+            scheduleAction();
+          }
+        },
+        this::declineRound);
   }
 
   private void recordRelease(SiteAction.Draw draw) {

@@ -6,9 +6,11 @@ import io.grpc.BindableService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.http.VersionSource;
@@ -31,6 +33,7 @@ import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.NationalPolicy;
+import org.nareva.aggregator.state.NationalTally;
 import org.nareva.aggregator.state.PaidRounds;
 import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.RecoveryGrace;
@@ -62,6 +65,7 @@ import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundDirective;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBatchReply;
 import org.nareva.protocol.v1.ShareBundle;
@@ -96,6 +100,12 @@ public final class NationalRole implements TierRole {
   private boolean wasRecovering;
 
   private DeliveryOutage deliveryOutage = new DeliveryOutage();
+
+  /** Null unless the last decision was about a round with a spec. */
+  private volatile @Nullable NationalTally tally;
+
+  /** Only the leader loop uses it, to replace {@code tally} once a decision is complete. */
+  private @Nullable NationalTally nextTally;
 
   public NationalRole(LocalReplica replica) throws IOException {
     this.replica = replica;
@@ -136,6 +146,9 @@ public final class NationalRole implements TierRole {
         AggregatorGrpc.getRecordHeadersMethod(),
         batch -> spends.recordHeaders(authorizer.requireChildAtLeader(), batch));
 
+    binder.bindUnary(
+        AggregatorGrpc.getRecordReceiptsMethod(),
+        batch -> ReceiptForwarder.recordBatch(replica, authorizer.requireChildAtLeader(), batch));
     binder.bindUnary(
         AggregatorGrpc.getForwardSharesMethod(),
         batch -> {
@@ -204,12 +217,24 @@ public final class NationalRole implements TierRole {
   }
 
   @Override
-  public boolean isAwaitingProbation(Round round, Liveness liveness) {
-    return NationalPolicy.isAwaitingProbation(round, liveness);
+  public Optional<RoundDirective> createDirective(
+      String childId, Map<String, Duration> contactAges) {
+    return Optional.ofNullable(tally)
+        .map(current -> current.createDirective(childId, contactAges, System.nanoTime()));
   }
 
   @Override
   public Set<Action> decide(
+      AppliedState.TimedState timed, long activeSinceNanos, Liveness liveness, PolicyClock clock) {
+    nextTally = null;
+    try {
+      return decideActions(timed, activeSinceNanos, liveness, clock);
+    } finally {
+      tally = nextTally;
+    }
+  }
+
+  private Set<Action> decideActions(
       AppliedState.TimedState timed, long activeSinceNanos, Liveness liveness, PolicyClock clock) {
     if (!replica.confirmation.isConfirmed()) {
       wasRecovering |= replica.confirmation.needsRecovery();
@@ -267,8 +292,7 @@ public final class NationalRole implements TierRole {
     long inPhaseSinceNanos =
         activeSinceNanos + Math.max(0, timed.phaseStartedAtNanos() - activeSinceNanos);
     PaidRounds.KeyReport keyReport = keys.getReport(NationalPolicy.getKeyRound(timed.state()));
-    return NationalPolicy.decide(
-        timed.state(),
+    var inputs =
         new NationalPolicy.Inputs(
             roster,
             keyReport,
@@ -276,7 +300,15 @@ public final class NationalRole implements TierRole {
             liveness,
             getOpenedAtNanos(timed),
             replica.recoveryGrace.adjustPhaseStart(inPhaseSinceNanos),
-            clock));
+            clock);
+    if (!StoragePolicy.isBeforeSpec(round)) {
+      nextTally =
+          new NationalTally(
+              timed.state(),
+              inputs,
+              replica.isStorageUnavailable || replica.work.hasOverdueOperation());
+    }
+    return NationalPolicy.decide(timed.state(), inputs);
   }
 
   @Override
@@ -336,6 +368,7 @@ public final class NationalRole implements TierRole {
 
   @Override
   public void setLeading(boolean leading) {
+    tally = null;
     deliveryOutage = new DeliveryOutage();
   }
 

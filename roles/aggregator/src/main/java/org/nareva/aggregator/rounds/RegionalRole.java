@@ -27,8 +27,8 @@ import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.LostReceipts;
 import org.nareva.aggregator.state.PolicyClock;
-import org.nareva.aggregator.state.Probation;
 import org.nareva.aggregator.state.RegionalPolicy;
+import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.SpendRecords;
 import org.nareva.aggregator.state.StoragePolicy;
 import org.nareva.aggregator.transfers.RunningSum;
@@ -36,6 +36,7 @@ import org.nareva.aggregator.unmasking.ShareForwarder;
 import org.nareva.aggregator.unmasking.SummarySender;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.aggregator.v1.WastedRounds;
 import org.nareva.aggregator.versions.RegionalVersions;
 import org.nareva.aggregator.versions.VersionFileCopier;
 import org.nareva.client.Blobs;
@@ -45,6 +46,7 @@ import org.nareva.client.UnavailableException;
 import org.nareva.config.Member;
 import org.nareva.config.Role;
 import org.nareva.config.Roster;
+import org.nareva.config.Schedule;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.SiteHeader;
 import org.nareva.protocol.RefusedException;
@@ -80,6 +82,8 @@ public final class RegionalRole implements TierRole {
   private final String regionId;
   private final GroupClient national;
   private final HeaderForwarder headers;
+  private final GrantHandler grants;
+  private final ReceiptForwarder receipts;
 
   /** Separate from the replica's own, whose failed probe would start a national recovery. */
   private final TermConfirmation confirmation;
@@ -92,7 +96,10 @@ public final class RegionalRole implements TierRole {
 
   private volatile Liveness liveness = new Liveness(Map.of(), Set.of(), Set.of());
 
-  public RegionalRole(LocalReplica replica, RunningSum sum) {
+  /** The last wasted round after which this replica has passed a trial upload. */
+  private volatile long passedTrialRound;
+
+  public RegionalRole(LocalReplica replica, RunningSum sum, ChildMonitor children) {
     this.replica = replica;
 
     regionId = replica.config.getSelf().group();
@@ -103,6 +110,8 @@ public final class RegionalRole implements TierRole {
     replica.group.getWatermarks().setStore(watermarkStore);
     headers = new HeaderForwarder(batch -> national.recordHeaders(batch, SPEND_TIMEOUT));
     copier = new VersionFileCopier(replica, national, () -> subscription.getView());
+    receipts = new ReceiptForwarder(national);
+    grants = new GrantHandler(replica, children, () -> subscription, () -> liveness);
     summaries = new SummarySender(replica, national, sum);
     versions = new RegionalVersions(replica, national);
     confirmation = new TermConfirmation(replica.group::getTerm, replica.applied);
@@ -121,6 +130,9 @@ public final class RegionalRole implements TierRole {
 
   @Override
   public void bindMethods(MethodBinder binder, Authorizer authorizer) {
+    binder.bindUnary(
+        AggregatorGrpc.getRequestGrantMethod(),
+        request -> grants.handleRequest(authorizer.requireChildAtLeader(), request));
     binder.bindUnary(
         AggregatorGrpc.getGetSpendMethod(), _ -> getSpend(authorizer.requireChildAtLeader()));
   }
@@ -151,6 +163,19 @@ public final class RegionalRole implements TierRole {
   @Override
   public CompletableFuture<?> recordUpstream(Offer offer) {
     return headers.forwardHeader(offer);
+  }
+
+  @Override
+  public void confirmAcceptance(long number, String childId) throws InterruptedException {
+    try {
+      LocalReplica.awaitResult(receipts.forwardAcceptance(number, childId));
+    } catch (RefusedException e) {
+      // The national tier may have listed the site, and opened its next round.
+      if (replica.getState().getRecentRoundsList().stream()
+          .noneMatch(result -> result.getRound() == number && !result.hasRefusal())) {
+        throw e;
+      }
+    }
   }
 
   /** Returns what both tiers know of the site's spend. Both reads are linearizable. */
@@ -195,7 +220,7 @@ public final class RegionalRole implements TierRole {
 
   @Override
   public boolean mayOfferSpec(Round round, String childId, long subscribedAtNanos) {
-    return Probation.mayOfferSpec(round, childId, subscription.getView());
+    return RegionalPolicy.mayOfferSpec(round, subscription.getView());
   }
 
   @Override
@@ -203,6 +228,7 @@ public final class RegionalRole implements TierRole {
     subscription.close();
     if (leading) {
       openingFailureCount.set(0);
+      grants.startTerm();
       subscription =
           new RoundSubscription(replica.config, national, replica.applied.stateChanged::raise);
       subscription.start();
@@ -223,7 +249,11 @@ public final class RegionalRole implements TierRole {
             ? fullReport
             : RegionalPolicy.deferCheckIn(fullReport);
     boolean hasBlockedDisk = replica.work.hasOverdueOperation() || replica.isStorageUnavailable;
-    boolean canOpen = openingFailureCount.get() < OPENING_FAILURE_LIMIT && !hasBlockedDisk;
+    Optional<Action.UploadTrial> trial =
+        RegionalPolicy.findDueTrial(round, passedTrialRound)
+            .filter(_ -> !Rounds.isInProgress(round));
+    boolean canOpen =
+        openingFailureCount.get() < OPENING_FAILURE_LIMIT && !hasBlockedDisk && trial.isEmpty();
     subscription.updateReport(
         _ ->
             (canOpen ? report : RegionalPolicy.withdrawCheckIn(report))
@@ -232,8 +262,9 @@ public final class RegionalRole implements TierRole {
         Sets.union(
             RegionalPolicy.decide(round, inputs),
             LostReceipts.decideActions(timed.state(), liveness));
-    if (replica.isStorageUnavailable) {
-      // The model may still fit, and the sites would then pay for payloads that do not.
+    actions = Sets.union(actions, trial.<Set<Action>>map(Set::of).orElse(Set.of()));
+    if (replica.isStorageUnavailable || trial.isPresent()) {
+      // The national tier does not await a region that has withdrawn before its opening.
       actions = Sets.filter(actions, action -> !(action instanceof Action.FetchModelAndOpen));
     }
     return Sets.union(actions, Set.of(new Action.CopyVersionFiles()));
@@ -253,8 +284,8 @@ public final class RegionalRole implements TierRole {
       case Action.ForwardShares forwarding ->
           new ShareForwarder(replica, national, forwarding.round()).run();
       case Action.CopyVersionFiles _ -> copier.copyFiles();
-      case Action.DeliverSummary delivery ->
-          summaries.deliverSummary(delivery.round(), subscription);
+      case Action.DeliverSummary delivery -> summaries.deliverSummary(delivery.round());
+      case Action.UploadTrial trial -> uploadTrials(trial.wasted());
     }
   }
 
@@ -276,7 +307,23 @@ public final class RegionalRole implements TierRole {
 
   private RegionalPolicy.Inputs getInputs() {
     return new RegionalPolicy.Inputs(
-        replica.getRoster(), regionId, subscription.getView(), subscription.isLate(), liveness);
+        replica.getRoster(),
+        regionId,
+        subscription.getView(),
+        subscription.isLate(),
+        subscription.getDirective(),
+        liveness);
+  }
+
+  /** A summary normally has the last quarter of the deadline, and the grace. */
+  private void uploadTrials(WastedRounds wasted) throws InterruptedException {
+    Schedule schedule = replica.getSchedule();
+    Duration timeout = schedule.deadline().dividedBy(4).plus(schedule.grace());
+    while (!national.uploadTrial(wasted.getSummarySize(), timeout)) {
+      Thread.sleep(schedule.getTrialInterval());
+    }
+    passedTrialRound = wasted.getLastRound();
+    replica.applied.stateChanged.raise();
   }
 
   private void fetchModelAndOpen(Action.FetchModelAndOpen fetch)

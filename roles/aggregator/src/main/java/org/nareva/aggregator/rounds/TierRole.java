@@ -4,6 +4,7 @@ import io.grpc.BindableService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,7 @@ import org.nareva.config.Member;
 import org.nareva.documents.RoundSpec;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.RoundDirective;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBundle;
 
@@ -47,6 +49,9 @@ public interface TierRole extends AutoCloseable {
     return CompletableFuture.completedFuture(offer);
   }
 
+  /** Returns once an accepted child may get its receipt. */
+  default void confirmAcceptance(long round, String childId) throws InterruptedException {}
+
   /** Runs between a payload's verification and its acceptance. A refusal rejects the child. */
   void checkShares(Offer offer, ShareBundle shares, RoundSpec spec) throws InterruptedException;
 
@@ -67,9 +72,14 @@ public interface TierRole extends AutoCloseable {
   /** Returns whether the child may get the spec, with keys confirmed since it subscribed. */
   boolean mayOfferSpec(Round round, String childId, long subscribedAtNanos);
 
-  /** Returns whether the children may pass the spec only to their sites on probation. */
-  default boolean isAwaitingProbation(Round round, Liveness liveness) {
-    return false;
+  /**
+   * Returns the national tier's directive for a region, whose lease counts from now.
+   *
+   * @param contactAges the time since each child's last message
+   */
+  default Optional<RoundDirective> createDirective(
+      String childId, Map<String, Duration> contactAges) {
+    return Optional.empty();
   }
 
   /**

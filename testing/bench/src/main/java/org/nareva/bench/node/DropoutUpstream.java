@@ -2,6 +2,7 @@ package org.nareva.bench.node;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.LongFunction;
@@ -13,6 +14,7 @@ import org.nareva.client.Upstream;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Receipt;
@@ -90,6 +92,16 @@ final class DropoutUpstream implements Upstream {
   @Override
   public SpendRecord getSpend() throws InterruptedException {
     return delegate.getSpend();
+  }
+
+  @Override
+  public long requestGrant(GrantRequest request) throws InterruptedException {
+    return delegate.requestGrant(request);
+  }
+
+  @Override
+  public boolean uploadTrial(long size, Duration timeout) throws InterruptedException {
+    return delegate.uploadTrial(size, timeout);
   }
 
   @Override
