@@ -274,10 +274,9 @@ def run_override_scenario(federation, options, version_count):
     if not options.control:
         federation.wipe_nodes("national-1")
         federation.restore_nodes("national-1")
-    federation.start_processes("national-1", "national-2", options=["--override-fence"])
-    latest = federation.poll_for_version(0, 240, "national-1")
-    if federation.processes["national-1"].poll() and not options.control:
-        return False, "national-1 refused --override-fence: " + federation.read_log("national-1").splitlines()[-1]
+    federation.start_processes("national-1", "national-2")
+    # With the old disk, the two may wait for national-0. They must not answer wrongly.
+    latest = federation.poll_for_version(0, 60, "national-1")
 
     def list_lost_numbers():
         return [
@@ -300,20 +299,22 @@ def run_override_scenario(federation, options, version_count):
             f"{federation.processes[node_id].poll()}, serves {version and describe_version(version)}"
         )
     federation.log_event(federation.describe_status())
-    return not latest or bool(lost_numbers) or latest["version"] < served["version"], (
-        f"served {served['version']}; after the override latest is {latest and describe_version(latest)}, and "
+    is_wrong = bool(lost_numbers) or bool(latest and latest["version"] < served["version"])
+    final_lost_numbers = list_lost_numbers() if final else []
+    return is_wrong or (options.control and not latest) or not final or bool(final_lost_numbers), (
+        f"served {served['version']}; with 2 replicas latest is {latest and describe_version(latest)}, and "
         f"{len(lost_numbers)} versions lack weights; after national-0 returned intact: "
-        + (f"{len(list_lost_numbers())} lack weights" if final else "under 15 versions in 60 s")
+        + (f"{len(final_lost_numbers)} lack weights" if final else "under 15 versions in 60 s")
     )
 
 
 def check_override_national(federation, options):
-    """Item 4. --override-fence on a backup that is 72 versions old. Control: on the current disk."""
+    """Item 4. A majority restarts with a backup that is 72 versions old. Control: on the current disk."""
     return run_override_scenario(federation, options, 72)
 
 
 def check_override_national_recent(federation, options):
-    """Item 4. --override-fence on a backup that is 5 versions old. Control: on the current disk."""
+    """Item 4. A majority restarts with a backup that is 5 versions old. Control: on the current disk."""
     return run_override_scenario(federation, options, 5)
 
 
@@ -337,7 +338,7 @@ def wait_for_listed_sites(federation, round_number):
 
 
 def check_override_regional(federation, options):
-    """Item 4. --override-fence on a regional backup from before 8 receipts. Control: on the current disk."""
+    """Item 4. A majority restarts with a regional backup from before 8 receipts. Control: on the current disk."""
     federation.create_nodes(build_config({"a": (3, 9)}, schedule='period = "20m"\ndeadline = "100s"\ngrace = "10s"'))
     federation.set_policy(federation.list_nodes("a-site-*"), training_duration="15s")
     federation.set_policy(["a-site-8"], training_duration="45s")
@@ -352,9 +353,11 @@ def check_override_regional(federation, options):
     federation.kill_processes("a-replica-0", "a-replica-1")
     if not options.control:
         federation.roll_back_disks("a-replica-1")
-    federation.start_processes("a-replica-1", "a-replica-2", options=["--override-fence"])
-    if poll_until(lambda: federation.processes["a-replica-1"].poll(), 15) and not options.control:
-        return False, "a-replica-1 refused --override-fence: " + federation.read_log("a-replica-1").splitlines()[-1]
+    federation.start_processes("a-replica-1", "a-replica-2")
+    if not options.control:
+        # Long enough for the last site to deliver, so that a group without the receipts could end the round.
+        time.sleep(45)
+        federation.start_processes("a-replica-0")
     result, listed_ids = wait_for_listed_sites(federation, 1)
     return bool(
         receipt_ids - listed_ids

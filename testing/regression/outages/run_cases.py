@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from federation import DEADLINE_S, GRACE_S, REGIONS, SITES_PER_REGION, Federation, Node, wait_until
+from federation import DEADLINE_S, GRACE_S, REGIONS, SITES_PER_REGION, Federation, Node, fetch_text, wait_until
 
 STALL_TIMEOUT_S = DEADLINE_S + GRACE_S + 5
 
@@ -161,16 +161,14 @@ def kill_national_group(federation):
     measure_national_stall(federation, round_number, federation.groups["national"][:2])
 
 
-def measure_national_stall(federation, round_number, fenced_nodes):
-    def print_diagnostics():
-        time.sleep(40)
-        print_status(federation)
-        federation.run_command("model", "get", federation.root / "nodes" / "a-site-1", "-o", "model.safetensors")
-
-    ThreadPoolExecutor(1).submit(print_diagnostics)
-    if not federation.measure_recovery(round_number, "2 of 3 national replicas run with intact disks", STALL_TIMEOUT_S):
-        restart_nodes(fenced_nodes, "--override-fence")
-        federation.measure_recovery(round_number, "--override-fence", 90)
+def measure_national_stall(federation, round_number, restarted_nodes):
+    """Prints the time from the restart until a restarted replica serves the latest version, and the round's result."""
+    start_time = time.time()
+    is_serving = wait_until(lambda: fetch_text(restarted_nodes[-1].http_port, "/v1/models/latest"), STALL_TIMEOUT_S)
+    federation.print_event(f"RESULT serving: {bool(is_serving)}, {time.time() - start_time:.1f} s after the restart")
+    federation.measure_recovery(round_number, "2 of 3 national replicas run with intact disks", STALL_TIMEOUT_S)
+    print_status(federation)
+    federation.run_command("model", "get", federation.root / "nodes" / "a-site-1", "-o", "model.safetensors")
 
 
 def kill_regional_group_and_replace_machine(federation):

@@ -167,6 +167,11 @@ public final class NationalRole implements TierRole {
   }
 
   @Override
+  public void confirmAcceptance(long round, String childId) throws InterruptedException {
+    NationalWatermarks.awaitStored(replica);
+  }
+
+  @Override
   public void checkShares(Offer offer, ShareBundle shares, RoundSpec spec)
       throws InterruptedException {
     shareRelay.checkShares(offer, shares, spec);

@@ -1,5 +1,10 @@
 package org.nareva.aggregator.rounds;
 
+import org.nareva.aggregator.watermarks.NationalWatermarks;
+import org.nareva.aggregator.watermarks.RegisterCall;
+import org.nareva.replication.NotLeaderException;
+import org.nareva.replication.Watermarks;
+import java.io.IOException;
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.Collections;
@@ -19,7 +24,7 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReceiptBatch;
 import org.nareva.protocol.v1.ReceiptBatchReply;
 
-/** Has the national tier record a region's acceptances, in batches. Thread-safe. */
+/** Has the national tier record a region's acceptances and watermark, in batches. Thread-safe. */
 final class ReceiptForwarder {
   /** Below the timeout of the site's own call, which waits for the result. */
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
@@ -27,10 +32,12 @@ final class ReceiptForwarder {
   private static final int MAX_BATCH_SIZE = 256;
 
   private final GroupClient national;
+  private final Watermarks watermarks;
   private long round;
-  private @Nullable GroupCommit<String, ReceiptBatchReply> commits;
+  private @Nullable GroupCommit<String, String> commits;
 
-  ReceiptForwarder(GroupClient national) {
+  ReceiptForwarder(GroupClient national, Watermarks watermarks) {
+    this.watermarks = watermarks;
     this.national = national;
   }
 
@@ -43,16 +50,19 @@ final class ReceiptForwarder {
     return commits.submit(siteId);
   }
 
-  private List<ReceiptBatchReply> sendBatch(long number, List<String> siteIds)
+  private List<String> sendBatch(long number, List<String> siteIds)
       throws InterruptedException {
-    ReceiptBatch batch = ReceiptBatch.newBuilder().setRound(number).addAllSiteIds(siteIds).build();
+    var batch = ReceiptBatch.newBuilder().setRound(number).addAllSiteIds(siteIds);
+    RegisterCall carrier =
+        request ->
+            national
+                .callLeader(AggregatorGrpc.getRecordReceiptsMethod(), batch.setRegister(request).build(), TIMEOUT)
+                .getRegister();
     try {
-      return Collections.nCopies(
-          siteIds.size(),
-          national.callLeader(AggregatorGrpc.getRecordReceiptsMethod(), batch, TIMEOUT));
-    } catch (UnavailableException e) {
-      throw new RefusedException(
-          Reason.BUSY, "the national tier has not recorded the acceptance: " + e.getMessage());
+      watermarks.storeWith(carrier);
+      return siteIds;
+    } catch (IOException | NotLeaderException e) {
+      throw RegisterCall.convertToRefusal(e);
     }
   }
 
@@ -65,6 +75,6 @@ final class ReceiptForwarder {
           Reason.NOT_FOUND, "the batch names a site outside region " + regionId);
     }
     replica.commit(Commands.forChild(batch.getRound(), regionId).setRecordReceipts(batch).build());
-    return ReceiptBatchReply.getDefaultInstance();
+    return ReceiptBatchReply.newBuilder().setRegister(NationalWatermarks.readRegister(replica, regionId)).build();
   }
 }

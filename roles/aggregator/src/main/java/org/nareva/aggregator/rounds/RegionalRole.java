@@ -110,7 +110,7 @@ public final class RegionalRole implements TierRole {
     replica.group.getWatermarks().setStore(watermarkStore);
     headers = new HeaderForwarder(batch -> national.recordHeaders(batch, SPEND_TIMEOUT));
     copier = new VersionFileCopier(replica, national, () -> subscription.getView());
-    receipts = new ReceiptForwarder(national);
+    receipts = new ReceiptForwarder(national, replica.group.getWatermarks());
     grants = new GrantHandler(replica, children, () -> subscription, () -> liveness);
     summaries = new SummarySender(replica, national, sum);
     versions = new RegionalVersions(replica, national);

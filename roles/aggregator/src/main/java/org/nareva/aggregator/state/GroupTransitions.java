@@ -63,7 +63,7 @@ public final class GroupTransitions {
       case SET_SPEC ->
           ChildTransitions.recordCheckIns(setSpec(state, round, command.getSetSpec()), command);
       case GRANT -> ChildTransitions.assignGrant(state, command);
-      case RECORD_RECEIPTS -> ChildTransitions.recordReceipts(state, command);
+      case RECORD_RECEIPTS -> WatermarkTransitions.recordReceipts(state, command);
       case RESERVE -> ChildTransitions.reserveOffer(tier, state, command);
       case RECORD_HEADERS -> SpendTransitions.recordHeaders(state, command.getRecordHeaders());
       case RECORD_LOST_ROUNDS ->

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.state;
 
+import org.nareva.aggregator.v1.Command;
 import java.util.Collection;
 import java.util.List;
 import org.nareva.aggregator.v1.GroupState;
@@ -34,6 +35,15 @@ public final class WatermarkTransitions {
     next.getWatermarksBuilder()
         .putRegisters(regionId, Registers.update(getRegister(state, regionId), request));
     return next.build();
+  }
+
+  /** A leader that a new epoch has fenced may have acceptances that its successor lacks. */
+  static GroupState recordReceipts(GroupState state, Command command) {
+    WatermarkRegister request = command.getRecordReceipts().getRegister();
+    GroupState next = updateRegister(state, command.getChildId(), request);
+    return Registers.haveSameOwner(getRegister(next, command.getChildId()), request)
+        ? ChildTransitions.recordReceipts(next, command)
+        : state;
   }
 
   /** A log that has lost entries may have old watermarks, so they all become unknown. */

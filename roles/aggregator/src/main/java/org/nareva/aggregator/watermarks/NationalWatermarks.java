@@ -1,5 +1,6 @@
 package org.nareva.aggregator.watermarks;
 
+import org.nareva.replication.NotLeaderException;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.util.List;
@@ -49,12 +50,12 @@ public final class NationalWatermarks extends WatermarkRegistersGrpc.WatermarkRe
     return WatermarkTransitions.getRegister(replica.getState(), regionId);
   }
 
-  /** Returns once the key holders' watermark covers the applied entries, or refuses with BUSY. */
+  /** Returns once the key holders' watermark covers the applied entries, or else refuses. */
   public static void awaitStored(LocalReplica replica) throws InterruptedException {
     try {
       replica.group.getWatermarks().awaitStored();
-    } catch (IOException e) {
-      throw new RefusedException(Reason.BUSY, String.valueOf(e.getMessage()));
+    } catch (IOException | NotLeaderException e) {
+      throw RegisterCall.convertToRefusal(e);
     }
   }
 

@@ -1,5 +1,7 @@
 package org.nareva.aggregator.watermarks;
 
+import org.nareva.protocol.v1.Reason;
+import org.nareva.replication.NotLeaderException;
 import java.io.IOException;
 import org.nareva.client.UnavailableException;
 import org.nareva.protocol.RefusedException;
@@ -11,6 +13,15 @@ import org.nareva.replication.WatermarkStore;
 @FunctionalInterface
 public interface RegisterCall extends WatermarkStore {
   WatermarkRegister sendRequest(WatermarkRegister request) throws InterruptedException;
+
+  /** Returns the refusal of the tier above if {@code failure} has one, or else a retryable one. */
+  static RefusedException convertToRefusal(Exception failure) {
+    return failure.getCause() instanceof RefusedException refusal
+        ? refusal
+        : new RefusedException(
+            failure instanceof NotLeaderException ? Reason.NOT_LEADER : Reason.BUSY,
+            "the recovery watermark is not stored: " + failure.getMessage());
+  }
 
   @Override
   default Register update(Register request) throws IOException, InterruptedException {
