@@ -15,7 +15,7 @@ final class StateUpgrade {
         Tier tier, org.nareva.migration.format4.v1.GroupState old, GroupState.Builder state);
   }
 
-  private static final List<Step> STEPS = List.of();
+  private static final List<Step> STEPS = List.of(new CheckpointUpgrade());
 
   private StateUpgrade() {}
 

@@ -25,9 +25,12 @@ public final class KeyHolderNode implements AutoCloseable {
 
   private final RpcServer server;
   private final DrainState drain;
+  private final HolderCheckpoint checkpoint;
   private final RoundTracker rounds;
 
-  private KeyHolderNode(RpcServer server, DrainState drain, RoundTracker rounds) {
+  private KeyHolderNode(
+      RpcServer server, DrainState drain, HolderCheckpoint checkpoint, RoundTracker rounds) {
+    this.checkpoint = checkpoint;
     this.drain = drain;
     this.server = server;
     this.rounds = rounds;
@@ -63,7 +66,7 @@ public final class KeyHolderNode implements AutoCloseable {
             service,
             new CheckpointService(checkpoint, () -> FirstStartMarker.deleteMarker(marker)));
     return new KeyHolderNode(
-        RpcServer.start(config, services, interceptors), service.drain, rounds);
+        RpcServer.start(config, services, interceptors), service.drain, checkpoint, rounds);
   }
 
   /** Returns the round since which a leader has needed this holder without a gap. */
@@ -73,7 +76,7 @@ public final class KeyHolderNode implements AutoCloseable {
 
   /** Returns whether the next holder may be restarted, as far as this one is concerned. */
   public boolean isReady() {
-    return drain.isReady();
+    return drain.isReady() && (checkpoint.isReady() || checkpoint.isFirstStart());
   }
 
   /** Issues no further key, and waits until {@link #close} would waste no release. */

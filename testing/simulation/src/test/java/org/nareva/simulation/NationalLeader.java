@@ -26,7 +26,7 @@ import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Initialize;
 import org.nareva.aggregator.v1.RecoveryCommand;
 import org.nareva.aggregator.v1.Round;
-import org.nareva.aggregator.v1.WitnessedPrefix;
+import org.nareva.aggregator.v1.ServedPrefix;
 import org.nareva.config.Roster;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.SiteHeader;
@@ -69,17 +69,17 @@ final class NationalLeader extends Leader {
   Set<Action> decideActions(Liveness liveness, PolicyClock clock) {
     tally = null;
     if (!PaidRounds.isBaseVersionServed(state)) {
-      // RestoreSchedule simulates the exchange with the witnesses.
-      var prefix = WitnessedPrefix.newBuilder().setCount(state.getVersionsCount());
+      // RestoreSchedule simulates the exchange with the key holders.
+      var prefix = ServedPrefix.newBuilder().setCount(state.getVersionsCount());
       return Set.of(
           new Action.Propose(
-              Commands.createRecovery(RecoveryCommand.newBuilder().setSetWitnessed(prefix))));
+              Commands.createRecovery(RecoveryCommand.newBuilder().setSetServed(prefix))));
     }
     var inputs =
         new NationalPolicy.Inputs(
             world.roster,
             keyRound == NationalPolicy.getKeyRound(state) ? keyReport : null,
-            /* reachesWitnesses= */ true,
+            /* reachesRegion= */ true,
             liveness,
             TimeUnit.MILLISECONDS.toNanos(openedAtMillis),
             TimeUnit.MILLISECONDS.toNanos(phaseStartedAtMillis),
@@ -93,7 +93,10 @@ final class NationalLeader extends Leader {
   @Override
   CompletableFuture<?> performAction(Action action, Task task) {
     return switch ((Action.National) action) {
-      case Action.Recover _, Action.UpdateWitness _ ->
+      case Action.Certify _,
+          Action.PrepareVersion _,
+          Action.CheckHolders _,
+          Action.UpdateRegion _ ->
           throw new IllegalStateException("NationalPolicy does not return " + action);
       case Action.Initialize _ ->
           commitCommand(

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.nareva.aggregator.recovery.DataLossMarker;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
 import org.nareva.replication.consensus.StaleMarker;
@@ -150,7 +149,7 @@ final class RestoreCommand implements Callable<Integer> {
         } else {
           extraction = replica.get().extractSnapshot(name, staging);
         }
-        DataLossMarker.writeMarker(staging);
+
         new StaleMarker(staging).writeCause("was restored from a backup");
       }
       // Until it has its log, a replica counts as one with an empty disk.

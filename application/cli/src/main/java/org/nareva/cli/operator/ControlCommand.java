@@ -50,7 +50,7 @@ abstract class ControlCommand implements Callable<Integer> {
       return ControlRequest.newBuilder().setSetPaused(true).build();
     }
 
-    /** The leader delays each reply while too few regions store the pause. */
+    /** The leader delays each reply while too few key holders store the pause. */
     @Override
     void awaitEffect(NodeConfig operator) throws InterruptedException {
       ControlRequest request = createRequest(operator.getRoster());
@@ -61,8 +61,8 @@ abstract class ControlCommand implements Callable<Integer> {
             .getIsUnwitnessed()) {
           if (System.nanoTime() - deadlineNanos > 0) {
             throw new IllegalStateException(
-                "no further round opens, but too few regions store the pause, so a restore of the"
-                    + " national group would undo it; repeat this command once half of them run");
+                "no further round opens, but too few key holders store the pause, so a restore of the"
+                    + " national group would undo it; repeat this command once 5 of them run");
           }
         }
       }
@@ -91,7 +91,7 @@ abstract class ControlCommand implements Callable<Integer> {
       name = "waive",
       description = {
         "Let the national recovery in progress finish without these regions.",
-        "Refused if that could lose a served version. Succeeds once the latest version is served."
+        "It waits only for nodes that may have the last copy of a file, so this needs --accept-data-loss. Succeeds once the latest version is served."
       })
   public static final class Waive extends ControlCommand {
     @Parameters(
@@ -103,8 +103,7 @@ abstract class ControlCommand implements Callable<Integer> {
 
     @Option(
         names = "--accept-data-loss",
-        description =
-            "Lose every version and file that only these nodes store. Its number may be used again.")
+        description = "Lose every file that only these nodes store.")
     boolean acceptsDataLoss;
 
     @Override

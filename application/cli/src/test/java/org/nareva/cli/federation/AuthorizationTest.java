@@ -14,6 +14,7 @@ import io.grpc.Status;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,13 +25,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.AggregatorGrpc;
-import org.nareva.protocol.v1.ContinuityGrpc;
 import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.protocol.v1.CopiesGrpc;
 import org.nareva.protocol.v1.DownloadRequest;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.UploadChunk;
-import org.nareva.protocol.v1.WitnessGrpc;
 import org.nareva.transport.Channels;
 import org.nareva.transport.Refusals;
 
@@ -68,16 +68,9 @@ class AuthorizationTest {
             List.of("operator", REGION_ID),
             READ_METHODS,
             List.of("national-0", REGION_ID),
-            Set.of(
-                "GetStatus",
-                "GetRoster",
-                "Download",
-                "ReadChain",
-                "ClaimGeneration",
-                "StoreChain",
-                "CopyVersion"),
+            Set.of("GetStatus", "GetRoster", "Download", "ReadChain", "StoreChain", "CopyVersion"),
             List.of("national-0", "national-0"),
-            Set.of("GetStatus", "GetRoster", "GetConfirmedTerm", "SignVersion"),
+            Set.of("GetStatus", "GetRoster", "SignVersion"),
             List.of(REGION_ID, "national-0"),
             regionMethods,
             List.of("region-1-replica-0", "national-0"),
@@ -166,13 +159,10 @@ class AuthorizationTest {
     ManagedChannel channel = openChannel(federation, callerId, serverId);
     try {
       Set<String> methods = new TreeSet<>();
-      var tierService =
-          serverId.equals(REGION_ID)
-              ? WitnessGrpc.getServiceDescriptor()
-              : ContinuityGrpc.getServiceDescriptor();
+      Collection<MethodDescriptor<?, ?>> tierMethods =
+          serverId.equals(REGION_ID) ? CopiesGrpc.getServiceDescriptor().getMethods() : List.of();
       for (MethodDescriptor<?, ?> method :
-          Iterables.concat(
-              AggregatorGrpc.getServiceDescriptor().getMethods(), tierService.getMethods())) {
+          Iterables.concat(AggregatorGrpc.getServiceDescriptor().getMethods(), tierMethods)) {
         if (callWithEmptyRequest(channel, method) != Reason.UNAUTHORIZED) {
           methods.add(method.getBareMethodName());
         }

@@ -94,6 +94,7 @@ class DashboardTest {
   @Test
   void everyPathNeedsToken() throws Exception {
     try (var federation = createFederation(1)) {
+      federation.startKeyHolders();
       federation.startNode("national-0");
       federation.startNode("region-0-replica-0");
       URI base = federation.getHttpUri("national-0");

@@ -29,11 +29,11 @@ import org.nareva.aggregator.ScriptedLeader;
 import org.nareva.aggregator.ScriptedLeader.Forgery;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Derivations;
-import org.nareva.aggregator.state.RecoveryPlanner;
+import org.nareva.aggregator.state.RecoveryPolicy;
 import org.nareva.aggregator.state.StoredFiles;
 import org.nareva.aggregator.v1.FinishRecovery;
 import org.nareva.aggregator.v1.RecoveryCommand;
-import org.nareva.aggregator.v1.WitnessedPrefix;
+import org.nareva.aggregator.v1.ServedPrefix;
 import org.nareva.client.ModelReader;
 import org.nareva.config.Identity;
 import org.nareva.config.NodeConfig;
@@ -42,6 +42,7 @@ import org.nareva.documents.VersionSignatures;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Checkpoint;
 import org.nareva.protocol.v1.SignatureRequest;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.DurableFiles;
@@ -90,8 +91,8 @@ class DerivedVersionsTest {
     assertNoReplicaSigns(
         leader.republishInitial(getOperator()), "differs from the one that this replica derived");
 
-    WitnessedPrefix.Builder prefix =
-        leader.getState().getRecovery().getWitnessed().toBuilder().setCount(2);
+    ServedPrefix.Builder prefix =
+        leader.getState().getRecovery().getServed().toBuilder().setCount(2);
     Identity signer = federation.getStartedConfig("national-0").getIdentity();
     prefix
         .getHeadBuilder()
@@ -99,7 +100,7 @@ class DerivedVersionsTest {
         .setRecord(forged.toByteString())
         .setSignatures(0, VersionSignatures.sign(signer, forged.toByteString()));
     leader.commitCommand(
-        Commands.createRecovery(RecoveryCommand.newBuilder().setSetWitnessed(prefix)));
+        Commands.createRecovery(RecoveryCommand.newBuilder().setSetServed(prefix)));
     for (String id : NATIONAL_IDS) {
       waitUntil(() -> getRefusalMessage(id, forged).contains("valid signatures of 1 national"));
     }
@@ -157,7 +158,7 @@ class DerivedVersionsTest {
 
   @Test
   void noReplicaSignsTheSuccessorOfAFalseLoss() throws Exception {
-    federation.isMethodBlocked = "StoreChain"::equals;
+    federation.isMethodBlocked = "SignCheckpoint"::equals;
     ScriptedLeader leader = findLeader();
     Version signed = leader.republishInitial(getOperator());
     NATIONAL_IDS.forEach(id -> requestSignature(id, signed));
@@ -184,12 +185,10 @@ class DerivedVersionsTest {
 
     leader.commitCommand(Commands.createRecovery(RecoveryCommand.newBuilder().setLoseFiles(1)));
     FinishRecovery finish =
-        RecoveryPlanner.planFinish(
-            leader.getState(),
-            federation.roster,
-            leader.getState().getRecovery().getGeneration() + 1,
-            List.of(),
-            List.of());
+        RecoveryPolicy.planFinish(leader.getState(), Checkpoint.getDefaultInstance(), 0, false)
+            .setEpoch(leader.getState().getRecovery().getEpoch() + 1)
+            .setTerm(leader.getState().getRecovery().getTerm())
+            .build();
     leader.commitCommand(Commands.createRecovery(RecoveryCommand.newBuilder().setFinish(finish)));
 
     assertNoReplicaSigns(Version.parseFrom(finish.getRestoredVersion()), "files of lost version 1");

@@ -138,6 +138,13 @@ final class InProcessFederation implements AutoCloseable {
     }
   }
 
+  /** No version is served without them. */
+  void startKeyHolders() throws IOException {
+    for (Member holder : roster.getKeyHolders()) {
+      startNode(holder.id());
+    }
+  }
+
   void startNode(String id) throws IOException {
     NodeConfig config = directory.loadNode(id);
     startedConfigs.put(id, config);

@@ -24,8 +24,8 @@ import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.ChainPageRequest;
+import org.nareva.protocol.v1.CopiesGrpc;
 import org.nareva.protocol.v1.Version;
-import org.nareva.protocol.v1.WitnessGrpc;
 import org.nareva.storage.BackupRepository;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
@@ -64,7 +64,7 @@ class IncompleteBackupTest {
 
   @Test
   void versionThatBackupHasAsPendingIsServedWithoutItsSummaries() throws Exception {
-    federation.isMethodBlocked = "StoreChain"::equals;
+    federation.isMethodBlocked = "SignCheckpoint"::equals;
     federation.resumeTraining();
     assertThat(federation.awaitCommittedResult(1).getVersion()).isEqualTo(1);
     federation.stopNode(NATIONAL_ID);
@@ -163,7 +163,7 @@ class IncompleteBackupTest {
 
   @Test
   void versionThatWasNeverServedIsDiscarded() throws Exception {
-    federation.isMethodBlocked = "StoreChain"::equals;
+    federation.isMethodBlocked = "SignCheckpoint"::equals;
     federation.resumeTraining();
     assertThat(federation.awaitCommittedResult(1).getVersion()).isEqualTo(1);
     federation.stopNode(NATIONAL_ID);
@@ -249,8 +249,8 @@ class IncompleteBackupTest {
           () ->
               region
                   .callLeader(
-                      WitnessGrpc.getReadChainMethod(),
-                      ChainPageRequest.getDefaultInstance(),
+                      CopiesGrpc.getReadChainMethod(),
+                      ChainPageRequest.newBuilder().setIncludesFiles(true).build(),
                       InProcessFederation.TIMEOUT)
                   .getFilesList()
                   .containsAll(Derivations.getInputFiles(version)));

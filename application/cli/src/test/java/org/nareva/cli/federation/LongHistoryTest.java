@@ -13,7 +13,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.aggregator.ScriptedLeader;
 import org.nareva.aggregator.state.Rounds;
-import org.nareva.aggregator.state.WitnessPolicy;
+import org.nareva.aggregator.state.ServedVersions;
 import org.nareva.config.Identity;
 import org.nareva.protocol.v1.ControlRequest;
 
@@ -49,7 +49,7 @@ class LongHistoryTest {
       leader.supplyModel(operator);
     }
     InProcessFederation.waitUntil(
-        () -> WitnessPolicy.isWitnessed(leader.getState(), versionCount - 1));
+        () -> ServedVersions.isServed(leader.getState(), versionCount - 1));
     Thread.sleep(Duration.ofSeconds(IDLE_SECONDS)); // The region copies the files.
 
     long startBytes = countAllocatedBytes();

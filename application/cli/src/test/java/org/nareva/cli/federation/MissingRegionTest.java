@@ -9,7 +9,6 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -28,8 +27,9 @@ import org.nareva.config.Schedule;
 import org.nareva.config.Settings;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.v1.ChainPageRequest;
+import org.nareva.protocol.v1.CopiesGrpc;
+import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.Version;
-import org.nareva.protocol.v1.WitnessGrpc;
 import org.nareva.storage.DurableFiles;
 
 /** Federations of 3 regions that start, restart and serve while some regions are down. */
@@ -41,7 +41,6 @@ class MissingRegionTest {
 
   @TempDir Path directory;
 
-  /** Each scenario waits 30 s for the missing region, so they run concurrently. */
   @Test
   void trainingNeedsNoOperatorWhileOneRegionIsDown() throws Exception {
     List<Callable<Long>> scenarios =
@@ -57,29 +56,26 @@ class MissingRegionTest {
   }
 
   @Test
-  void latestIsTheWitnessedVersionWhileTheNextOneWaits() throws Exception {
+  void latestIsTheServedVersionWhileTheNextOneWaits() throws Exception {
     try (var federation = createFederation("waiting")) {
       federation.startNodes();
       waitUntil(() -> fetchLatest(federation).statusCode() == 200);
-      federation.isMethodBlocked = "StoreChain"::equals;
+      federation.isMethodBlocked = "SignCheckpoint"::equals;
       federation.resumeTraining();
       assertThat(federation.awaitCommittedResult(1).getVersion()).isEqualTo(1);
+      assertThat(readLatestNumber(federation)).isZero();
+      federation.stopNode(REGION_0);
       federation.stopNode(REGION_1);
       federation.stopNode(REGION_2);
+      restartNodes(federation, NATIONAL_ID);
       federation.isMethodBlocked = _ -> false;
 
+      federation.awaitLeaderStatus(
+          status ->
+              status
+                  .getDelayCause()
+                  .contains("version 1 is not served yet; no region can store its files"));
       assertThat(readLatestNumber(federation)).isZero();
-
-      // A restarted group cannot know that it has not served version 1.
-      restartNodes(federation, NATIONAL_ID);
-      awaitStatus(federation, "no answer from [region-1, region-2]");
-      CommandResult waiver =
-          runCommand("waive", federation.directory.path(), "region-1", "region-2");
-      assertThat(waiver.status()).isEqualTo(1);
-      assertThat(waiver.err()).contains("the latest version is not served");
-      awaitStatus(federation, "version 1 is not yet signed and stored");
-      assertNotServing(federation);
-
       federation.startNode(REGION_1);
       federation.awaitRoundEnd(1);
       assertThat(readLatestNumber(federation)).isEqualTo(1);
@@ -87,33 +83,28 @@ class MissingRegionTest {
   }
 
   @Test
-  void waiverEndsOneRecoveryThatHasNoMajority() throws Exception {
-    try (var federation = createFederation("waiver")) {
+  void restartedGroupServesWithoutAnyRegion() throws Exception {
+    try (var federation = createFederation("no-region")) {
       Path operator = federation.directory.path();
-      for (String id : List.of(NATIONAL_ID, REGION_0, REGION_1, REGION_2)) {
+      federation.startKeyHolders();
+      for (String id : List.of(NATIONAL_ID, REGION_0, REGION_1)) {
         federation.startNode(id);
       }
       waitUntil(() -> fetchLatest(federation).statusCode() == 200);
       assertThat(runCommand("waive", operator, "region-1").err()).contains("no recovery");
       assertThat(runCommand("waive", operator, "region-9").err()).contains("no region");
+      federation.stopNode(REGION_0);
       federation.stopNode(REGION_1);
-      federation.stopNode(REGION_2);
 
-      for (int restartCount = 0; restartCount < 2; restartCount++) {
-        restartNodes(federation, NATIONAL_ID);
-        awaitStatus(federation, "no answer from [region-1, region-2], and too few others");
-        assertNotServing(federation);
+      restartNodes(federation, NATIONAL_ID);
 
-        runSuccessfully("waive", operator, "region-1", "region-2");
-
-        waitUntil(() -> fetchLatest(federation).statusCode() == 200);
-        assertThat(readLatestNumber(federation)).isZero();
-      }
+      federation.awaitLeaderStatus(ReplicaStatus::getReady);
+      assertThat(readLatestNumber(federation)).isZero();
     }
   }
 
   @Test
-  void receiptOfASiteRevealsThatBothTiersHaveOldDiskCopies() throws Exception {
+  void keyHoldersRevealThatBothTiersHaveOldDiskCopies() throws Exception {
     try (var federation = createFederation("disk-copies")) {
       federation.startNodes();
       waitUntil(() -> fetchLatest(federation).statusCode() == 200);
@@ -122,8 +113,7 @@ class MissingRegionTest {
         federation.stopNode(id);
         InProcessFederation.copyDirectory(
             federation.directory.loadNode(id).getDataDirectory(), directory.resolve(id));
-        // Like a volume snapshot, the copy then cannot be recognized.
-        Files.delete(directory.resolve(id).resolve("format-inode"));
+
         federation.startNode(id);
       }
       federation.resumeTraining();
@@ -135,14 +125,17 @@ class MissingRegionTest {
             () ->
                 region
                     .callLeader(
-                        WitnessGrpc.getReadChainMethod(),
-                        ChainPageRequest.getDefaultInstance(),
+                        CopiesGrpc.getReadChainMethod(),
+                        ChainPageRequest.newBuilder().setIncludesFiles(true).build(),
                         InProcessFederation.TIMEOUT)
                     .getFilesList()
                     .containsAll(Derivations.getInputFiles(served)));
       }
 
       federation.stopNode(REGION_2);
+      for (Member site : federation.roster.getSites()) {
+        federation.stopNode(site.id());
+      }
       for (String id : restoredIds) {
         federation.stopNode(id);
       }
@@ -156,7 +149,7 @@ class MissingRegionTest {
         federation.startNode(id);
       }
 
-      awaitStatus(federation, "a site is ahead");
+      awaitStatus(federation, "[region-2] may have the only copy");
       assertNotServing(federation);
       federation.startNode(REGION_2);
       assertThat(federation.getLatestVersion()).isEqualTo(served);
@@ -173,7 +166,7 @@ class MissingRegionTest {
         federation.stopNode(REGION_2);
         restartNodes(federation, restartedIds);
       }
-      awaitStatus(federation, "no answer from [region-2], which get at most 30 s");
+
       waitUntil(() -> fetchLatest(federation).statusCode() == 200);
       federation.resumeTraining();
       assertThat(federation.awaitResult(1).getSiteCount()).isEqualTo(16);

@@ -23,16 +23,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.nareva.aggregator.AggregatorEvent;
-import org.nareva.aggregator.recovery.DataLossMarker;
-import org.nareva.aggregator.recovery.GenerationSignatures;
 import org.nareva.aggregator.state.StoredFiles;
 import org.nareva.cli.CommandResult;
 import org.nareva.client.GroupClient;
@@ -43,20 +37,17 @@ import org.nareva.config.NodeConfig;
 import org.nareva.config.NodeDirectory;
 import org.nareva.config.Role;
 import org.nareva.config.Roster;
-import org.nareva.documents.VersionSignatures;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainPage;
 import org.nareva.protocol.v1.ChainPageRequest;
-import org.nareva.protocol.v1.ChainUpdate;
 import org.nareva.protocol.v1.ControlRequest;
-import org.nareva.protocol.v1.GenerationClaim;
+import org.nareva.protocol.v1.CopiesGrpc;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.PublishRequest;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
 import org.nareva.protocol.v1.Version;
-import org.nareva.protocol.v1.WitnessGrpc;
 import org.nareva.site.ledger.Ledger;
 import org.nareva.storage.DurableFiles;
 import org.nareva.tensors.FloatTensors;
@@ -66,7 +57,7 @@ import org.nareva.tensors.TensorLayout;
 /** Restores the national group as docs/reference/recovery.md describes, and reads it over HTTP. */
 class NationalRestoreTest {
   private static final String NATIONAL_ID = "national-0";
-  private static final long FUTURE_GENERATION = 1L << 36;
+
   private static final String SITE_ID = "region-0-site-0";
 
   @TempDir Path directory;
@@ -110,7 +101,7 @@ class NationalRestoreTest {
       assertThat(fetchResource(replica.id(), "latest").statusCode()).isEqualTo(503);
     }
     assertThat(fetchResource(NATIONAL_ID, "3").statusCode()).isEqualTo(503);
-    waitUntil(() -> runStatus().contains("no answer from [region-0]"));
+    waitUntil(() -> runStatus().contains("[region-0] may have the only copy"));
     assertThat(runStatus()).contains("latest version unknown");
     federation.isLinkCut = (_, _) -> false;
 
@@ -140,12 +131,13 @@ class NationalRestoreTest {
   @Test
   void emptyGroupRecoversChainAndRosterWhileOneRegionIsDown() throws Exception {
     federation = new InProcessFederation(directory, List.of(8, 8, 9), 1, 1);
+    federation.startKeyHolders();
     startNodes(NATIONAL_ID, "region-0-replica-0", "region-1-replica-0", "region-2-replica-0");
     assertThat(readChain()).hasSize(1);
     federation.stopNode("region-2-replica-0");
     publishModel(1);
     publishRoster("--remove", "region-2-site-8");
-    requireWitnessedRoster();
+    requireStoredRoster();
     publishModel(2);
     List<Version> served = readChain();
     awaitCopies(served, "region-0", "region-1");
@@ -161,6 +153,7 @@ class NationalRestoreTest {
   @Test
   void servedVersionSurvivesAnImmediateLossOfTheNationalDisks() throws Exception {
     federation = new InProcessFederation(directory, List.of(8, 8, 8, 8), 1, 1);
+    federation.startKeyHolders();
     startNodes(NATIONAL_ID, "region-0-replica-0", "region-1-replica-0");
     String[] assignedIds = {"region-2-replica-0", "region-3-replica-0"};
     startNodes(assignedIds);
@@ -197,27 +190,9 @@ class NationalRestoreTest {
   }
 
   @Test
-  void regionReportsALossUntilItStoresTheChainUnderAnyLeader() throws Exception {
-    federation = new InProcessFederation(directory, List.of(8), 3, 1);
-    String[] regionalIds = {"region-0-replica-0", "region-0-replica-1", "region-0-replica-2"};
-    List<Path> markers =
-        Arrays.stream(regionalIds)
-            .map(id -> getDataDirectory(id).resolve(DataLossMarker.FILE_NAME))
-            .toList();
-    startNodes(regionalIds);
-    awaitReady("region-0");
-    assertThat(readRegion("region-0").getHasLostData()).isTrue();
-    assertThat(markers).allMatch(Files::exists);
-
-    startNationalGroup();
-
-    waitUntil(() -> markers.stream().allMatch(Files::notExists));
-    assertThat(readRegion("region-0").getHasLostData()).isFalse();
-  }
-
-  @Test
   void recoveryWaitsForASilentReplicaThatMayHaveAFile() throws Exception {
     federation = new InProcessFederation(directory, List.of(8), 3, 1);
+    federation.startKeyHolders();
     String[] regionalIds = {"region-0-replica-0", "region-0-replica-1", "region-0-replica-2"};
     startNationalGroup();
     startNodes(regionalIds);
@@ -307,7 +282,7 @@ class NationalRestoreTest {
     federation.stopNode("region-0-replica-0");
     restoreData("region-0-replica-0");
     startNodes("region-0-replica-0");
-    waitUntil(() -> readRegion("region-0").getStatus().getRecordCount() == served.size());
+    waitUntil(() -> readRegion("region-0").getProgress().getServedCount() == served.size());
     stopNationalGroup();
     federation.isMethodBlocked = _ -> false;
     restoreData(NATIONAL_ID);
@@ -318,6 +293,7 @@ class NationalRestoreTest {
   @Test
   void restoredRegionsDoNotCompleteARecovery() throws Exception {
     federation = new InProcessFederation(directory, List.of(8, 8, 8), 1, 1);
+    federation.startKeyHolders();
     String[] restoredIds = {NATIONAL_ID, "region-0-replica-0", "region-1-replica-0"};
     String currentId = "region-2-replica-0";
     startNodes(restoredIds);
@@ -339,21 +315,8 @@ class NationalRestoreTest {
       runSuccessfully("restore", federation.directory.getNodeFile(id), directory.resolve(id));
     }
     startNodes(restoredIds);
-    waitUntil(() -> runStatus().contains("no answer from [region-2]"));
-    // The call to the silent region fails after the 30 s that follow a majority's answers.
-    var failedCalls = new CountDownLatch(1);
-    federation.aggregatorListener =
-        (_, event) -> {
-          if (event instanceof AggregatorEvent.StepFailed(String step, _)
-              && step.equals("ReadChain")) {
-            failedCalls.countDown();
-          }
-        };
-    waitUntil(
-        () -> {
-          assertThat(fetchResource(NATIONAL_ID, "latest").statusCode()).isEqualTo(503);
-          return failedCalls.getCount() == 0;
-        });
+    waitUntil(() -> runStatus().contains("[region-2] may have the only copy"));
+
     assertThat(CommandResult.runCommand("waive", federation.directory.path(), "region-2").err())
         .contains("could lose a served version");
     assertThat(fetchResource(NATIONAL_ID, "latest").statusCode()).isEqualTo(503);
@@ -366,6 +329,7 @@ class NationalRestoreTest {
   @Test
   void pauseIsConfirmedOnlyOnceItSurvivesARestore() throws Exception {
     federation = new InProcessFederation(directory, List.of(8), 1, 1);
+    federation.startKeyHolders();
     startNodes(NATIONAL_ID, "region-0-replica-0");
     assertThat(readChain()).hasSize(1);
     stopNationalGroup();
@@ -373,55 +337,27 @@ class NationalRestoreTest {
     startNationalGroup();
     federation.resumeTraining();
     Path operator = federation.directory.path();
-    waitUntil(() -> !readRegion("region-0").getControls().getPaused());
+    // A later version shows that the holders store the controls before it.
+    publishModel(1);
 
     restoreNationalGroup();
-    assertThat(readChain()).hasSize(1);
+    assertThat(readChain()).hasSize(2);
     assertThat(federation.awaitRoundEnd(0).getPaused()).isFalse();
-
-    federation.stopNode("region-0-replica-0");
+    federation.isMethodBlocked = "StoreCertificate"::equals;
     CommandResult pause = CommandResult.runCommand("pause", operator, "--timeout=5");
     assertThat(pause.status()).isEqualTo(1);
-    startNodes("region-0-replica-0");
+    federation.isMethodBlocked = _ -> false;
     runSuccessfully("pause", operator, "--timeout=120");
-
     restoreNationalGroup();
-    assertThat(readChain()).hasSize(1);
+
+    assertThat(readChain()).hasSize(2);
     assertThat(federation.awaitRoundEnd(0).getPaused()).isTrue();
-  }
-
-  @Test
-  void signedHeadIsInvalidInAnotherGeneration() throws Exception {
-    federation = new InProcessFederation(directory, List.of(8), 1, 1);
-    startNodes(NATIONAL_ID, "region-0-replica-0");
-    assertThat(readChain()).hasSize(1);
-    NodeConfig caller = federation.directory.loadNode(NATIONAL_ID);
-    var page =
-        callRegion(
-            caller,
-            "region-0",
-            WitnessGrpc.getReadChainMethod(),
-            ChainPageRequest.getDefaultInstance());
-    ChainUpdate replay =
-        ChainUpdate.newBuilder().setGeneration(FUTURE_GENERATION).setHead(page.getHead()).build();
-
-    assertThatThrownBy(
-            () -> callRegion(caller, "region-0", WitnessGrpc.getStoreChainMethod(), replay))
-        .hasMessageContaining("generation " + FUTURE_GENERATION);
-    ChainUpdate.Builder otherQuorum =
-        replay.toBuilder().setGeneration(page.getStatus().getGeneration());
-    otherQuorum.getHeadBuilder().setUsesHalfQuorum(false);
-    otherQuorum.getControlsBuilder().setRevision(100);
-    assertThatThrownBy(
-            () ->
-                callRegion(
-                    caller, "region-0", WitnessGrpc.getStoreChainMethod(), otherQuorum.build()))
-        .hasMessageContaining("no national replica signed");
   }
 
   @Test
   void operatorVersionIsRefusedWhileNoRegionCanStoreIt() throws Exception {
     federation = new InProcessFederation(directory, List.of(8, 8), 1, 1);
+    federation.startKeyHolders();
     startNodes(NATIONAL_ID, "region-0-replica-0", "region-1-replica-0");
     assertThat(readChain()).hasSize(1);
     federation.stopNode("region-0-replica-0");
@@ -442,21 +378,9 @@ class NationalRestoreTest {
   }
 
   @Test
-  void inflatedGenerationDoesNotPreventRecovery() throws Exception {
-    federation = new InProcessFederation(directory, List.of(8), 1, 1);
-    startNodes(NATIONAL_ID, "region-0-replica-0");
-    List<Version> served = readChain();
-    claimGeneration((1L << 32) + 1);
-
-    restoreNationalGroup();
-
-    assertThat(readChain()).isEqualTo(served);
-    assertThatThrownBy(() -> claimGeneration(Long.MAX_VALUE)).hasMessageContaining("generation");
-  }
-
-  @Test
   void emptyGroupGetsTheRosterOfItsRenewedKeysFromARegion() throws Exception {
     federation = new InProcessFederation(directory, List.of(8), 1, 1);
+    federation.startKeyHolders();
     startNodes(NATIONAL_ID, "region-0-replica-0");
     assertThat(readChain()).hasSize(1);
     renewNationalKeys("region-0-replica-0");
@@ -471,70 +395,6 @@ class NationalRestoreTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void recoveryAdoptsAPendingRosterThatRenewsASilentRegion(boolean isWaived) throws Exception {
-    federation = new InProcessFederation(directory, List.of(8), 1, 1);
-    federation.startNodes(SITE_ID);
-    try (var site = new ScriptedSite(federation, SITE_ID)) {
-      federation.resumeTraining();
-      site.awaitPhase(1, Phase.PHASE_OPEN);
-      stopNationalGroup();
-    }
-    federation.stopNode("region-0-replica-0");
-    startNationalGroup();
-    if (isWaived) {
-      federation.awaitLeaderStatus(status -> status.getRecoveryProgress().contains("no answer"));
-      runSuccessfully("waive", federation.directory.path(), "region-0", "--timeout=120");
-    }
-
-    publishRoster(
-        "--replace",
-        NodeDirectory.open(federation.directory.getNodeFile("region-0-replica-0"))
-            .renewKeys(Instant.now().plus(Duration.ofDays(365))));
-
-    waitUntil(() -> federation.getStartedConfig(NATIONAL_ID).getRoster().getVersion() == 2);
-  }
-
-  @Test
-  void regionCannotAddARecordThatReplacedKeysSigned() throws Exception {
-    federation = new InProcessFederation(directory, List.of(8, 8), 1, 1);
-    startNodes(NATIONAL_ID, "region-0-replica-0", "region-1-replica-0");
-    awaitCopies(readChain(), "region-1");
-    NodeConfig replacedNode = federation.directory.loadNode(NATIONAL_ID);
-    federation.stopNode("region-1-replica-0");
-    renewNationalKeys("region-0-replica-0");
-    publishModel(1);
-    List<Version> served = readChain();
-    awaitCopies(served, "region-0");
-    stopNationalGroup();
-    startNodes("region-1-replica-0");
-    ByteString forged = served.getLast().toBuilder().setOperatorId("nobody").build().toByteString();
-    ChainUpdate.Builder update = ChainUpdate.newBuilder().setGeneration(FUTURE_GENERATION);
-    update
-        .getHeadBuilder()
-        .setRoster(served.getFirst().getRoster())
-        .getVersionBuilder()
-        .setRecord(forged)
-        .setRosterVersion(1)
-        .addSignatures(VersionSignatures.sign(replacedNode.getIdentity(), forged));
-    var reply =
-        callRegion(
-            replacedNode,
-            "region-1",
-            WitnessGrpc.getStoreChainMethod(),
-            GenerationSignatures.signUpdate(replacedNode.getIdentity(), update.build()));
-    assertThat(reply.getStored()).isTrue();
-
-    restoreData(NATIONAL_ID);
-    runSuccessfully("enrol", "install", replacedNode.getFile(), directory.resolve("roster-2"));
-    startNationalGroup();
-
-    try (var _ = startRosterWatcher("region-1-replica-0")) {
-      assertThat(readChain()).isEqualTo(served);
-    }
-  }
-
   private void renewNationalKeys(String regionalReplicaId) throws Exception {
     Path request =
         NodeDirectory.open(federation.directory.getNodeFile(NATIONAL_ID))
@@ -542,7 +402,7 @@ class NationalRestoreTest {
     publishRoster("--replace", request);
     try (var _ = startRosterWatcher(regionalReplicaId)) {
       waitUntil(() -> federation.getStartedConfig(regionalReplicaId).getRoster().getVersion() == 2);
-      requireWitnessedRoster();
+      requireStoredRoster();
     }
   }
 
@@ -550,7 +410,7 @@ class NationalRestoreTest {
     return RosterWatcher.start(federation.getStartedConfig(id), OptionalLong::empty);
   }
 
-  private void requireWitnessedRoster() {
+  private void requireStoredRoster() {
     runSuccessfully(
         "roster",
         "publish",
@@ -569,14 +429,6 @@ class NationalRestoreTest {
     Consortium.publishWithoutRegions(federation.directory.path(), rosterFile);
   }
 
-  private void claimGeneration(long generation) throws InterruptedException {
-    callRegion(
-        federation.directory.loadNode(NATIONAL_ID),
-        "region-0",
-        WitnessGrpc.getClaimGenerationMethod(),
-        GenerationClaim.newBuilder().setGeneration(generation).build());
-  }
-
   private static <Q, R> R callRegion(
       NodeConfig caller, String regionId, MethodDescriptor<Q, R> method, Q request)
       throws InterruptedException {
@@ -586,7 +438,15 @@ class NationalRestoreTest {
   }
 
   private void publishModel(float weight) throws IOException {
-    float[] weights = new float[InProcessFederation.DIMENSION];
+    runSuccessfully(
+        "model",
+        "publish",
+        federation.directory.path(),
+        writeModel(directory, InProcessFederation.DIMENSION, weight));
+  }
+
+  static Path writeModel(Path directory, int dimension, float weight) throws IOException {
+    float[] weights = new float[dimension];
     Arrays.fill(weights, weight);
     Path file = directory.resolve("model-" + weight);
     try (OutputStream output = Files.newOutputStream(file)) {
@@ -594,7 +454,7 @@ class NationalRestoreTest {
           output,
           new FloatTensors(TensorLayout.ofVector("weights", weights.length), weights, Map.of()));
     }
-    runSuccessfully("model", "publish", federation.directory.path(), file);
+    return file;
   }
 
   private void restoreNationalGroup() throws Exception {
@@ -665,8 +525,8 @@ class NationalRestoreTest {
     return callRegion(
         federation.directory.loadNode(NATIONAL_ID),
         regionId,
-        WitnessGrpc.getReadChainMethod(),
-        ChainPageRequest.getDefaultInstance());
+        CopiesGrpc.getReadChainMethod(),
+        ChainPageRequest.newBuilder().setIncludesFiles(true).build());
   }
 
   /** Returns every record up to the first latest one that is served. */

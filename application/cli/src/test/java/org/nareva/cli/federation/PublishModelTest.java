@@ -114,8 +114,8 @@ class PublishModelTest {
           };
       federation.startNodes();
       assertThat(federation.getLatestVersion().getNumber()).isZero();
-      // The region then acknowledges both records at once.
-      federation.isMethodBlocked = "StoreChain"::equals;
+      // Neither record is served until both are saved.
+      federation.isMethodBlocked = "SignCheckpoint"::equals;
       federation.resumeTraining();
       assertThat(federation.awaitCommittedResult(1).getVersion()).isOne();
       Path file = writeModel("weights", DIMENSION, 100);
@@ -163,6 +163,7 @@ class PublishModelTest {
   void refusesInvalidModelsAndSavesNothing() throws Exception {
     try (var federation = new InProcessFederation(directory, List.of(8), 1, 1);
         var operator = openOperator(federation)) {
+      federation.startKeyHolders();
       federation.startNode("national-0");
       federation.startNode("region-0-replica-0");
       Path renamed = writeModel("layer", DIMENSION, 1);

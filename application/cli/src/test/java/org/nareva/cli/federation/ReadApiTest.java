@@ -100,6 +100,7 @@ class ReadApiTest {
                             new HttpConfig(
                                 node.http().listen(), certificateFile, keyFile, TOKEN)));
         HttpClient client = HttpClient.newBuilder().sslContext(tls).build()) {
+      federation.startKeyHolders();
       federation.startNode("national-0");
       federation.startNode("region-0-replica-0");
       federation.resumeTraining();

@@ -13,16 +13,14 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.nareva.aggregator.recovery.DataLossMarker;
-import org.nareva.client.GroupClient;
 import org.nareva.config.FederationFile;
 import org.nareva.config.Provisioner;
 import org.nareva.config.Schedule;
 import org.nareva.config.Settings;
 import org.nareva.privacy.Budget;
-import org.nareva.protocol.v1.ChainPageRequest;
+import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.RoundResult;
-import org.nareva.protocol.v1.WitnessGrpc;
+import org.nareva.protocol.v1.Version;
 import org.nareva.storage.DurableFiles;
 
 /** The round that a national recovery interrupts, and what {@code status} reports. */
@@ -46,7 +44,7 @@ class RecoveryOutcomeTest {
     startFederation(List.of(8), deadline);
     startPaidRound();
     federation.stopNode(NATIONAL_ID);
-    federation.isMethodBlocked = List.of("RecordHeaders", "ClaimGeneration")::contains;
+    federation.isMethodBlocked = List.of("RecordHeaders", "ClaimEpoch")::contains;
     federation.startNode(NATIONAL_ID);
     Thread.sleep(deadline);
 
@@ -73,49 +71,43 @@ class RecoveryOutcomeTest {
   }
 
   @Test
-  void statusNamesTheStepAfterEveryRegionHasAnswered() throws Exception {
+  void statusNamesTheKeyHoldersThatARecoveryAwaits() throws Exception {
     startFederation(List.of(8), TIMEOUT);
     federation.stopNode(NATIONAL_ID);
-    federation.isMethodBlocked = "ClaimGeneration"::equals;
+    federation.isMethodBlocked = "ClaimEpoch"::equals;
     federation.startNode(NATIONAL_ID);
 
     String progress =
         waitUntil(
             () -> federation.getAggregator(NATIONAL_ID).getStatus().getRecoveryProgress(),
-            text -> text.contains(";") && !text.contains("[region-0]"));
+            text -> text.contains(";"));
 
-    assertThat(progress).endsWith("; waiting until half of the regions store its generation");
+    assertThat(progress).contains("fewer than 5 key holders granted", "keyholder-6=UNAVAILABLE");
   }
 
   @Test
-  void statusNamesAWaivedRegionThatReturnsWithAConflictingRecord() throws Exception {
+  void waivedRegionLosesFilesButNoNumber() throws Exception {
     startFederation(List.of(8, 8), TIMEOUT);
     Path operator = federation.directory.path();
     backUpNationalReplica();
     federation.stopNode(REGION_1);
-    runSuccessfully("model", "republish", operator, "0");
-    try (var region =
-        new GroupClient(federation.getStartedConfig(NATIONAL_ID), "region-0", List.of())) {
-      var request = ChainPageRequest.getDefaultInstance();
-      waitUntil(
-          () -> region.callLeader(WitnessGrpc.getReadChainMethod(), request, TIMEOUT).getStatus(),
-          status -> status.getWitnessedCount() == 2);
-    }
+    Path weights = NationalRestoreTest.writeModel(directory, 16, 1);
+    runSuccessfully("model", "publish", operator, weights);
+    Version served = federation.getLatestVersion();
     federation.stopNode(REGION_0);
     restoreNationalReplica();
     federation.startNode(REGION_1);
     federation.awaitLeaderStatus(status -> status.getRecoveryProgress().contains("[region-0]"));
-    runSuccessfully("waive", operator, "region-0", "--accept-data-loss");
-    runSuccessfully("model", "republish", operator, "0");
+    assertThat(runCommand("waive", operator, "region-0").err())
+        .contains("could lose a served version");
 
-    federation.startNode(REGION_0);
+    runSuccessfully("waive", operator, "region-0", "--accept-data-loss", "--timeout=120");
 
-    String problem = "CRITICAL: The national versions conflict with those of 1 region: region-0";
-    waitUntil(this::runStatus, text -> text.contains(problem));
-    federation.stopNode(REGION_0);
-    DurableFiles.deleteRecursively(getDataDirectory(REGION_0));
+    Version restored = federation.getLatestVersion();
+    assertThat(restored.getPreviousHash()).isEqualTo(Hashes.compute(served.toByteString()));
+    assertThat(restored.getLostVersionsList()).containsExactly(1L);
     federation.startNode(REGION_0);
-    waitUntil(this::runStatus, text -> !text.contains(problem));
+    waitUntil(this::runStatus, text -> !text.contains("lost the files"));
   }
 
   @Test
@@ -131,11 +123,7 @@ class RecoveryOutcomeTest {
         List.of("--root-key", federation.directory.getRootKeyFile()),
         List.of("--from", federation.directory.getRosterFile()));
     Path operator = federation.directory.path();
-    federation.isMethodBlocked = List.of("RecordHeaders", "CopyVersion")::contains;
-    var unwitnessed = Consortium.publishWithoutRegions(operator, rosterFile);
-    assertThat(unwitnessed.status()).as("%s", unwitnessed).isOne();
-    assertThat(unwitnessed.err()).contains("would undo it");
-    federation.isMethodBlocked = "RecordHeaders"::equals;
+
     runSuccessfully("roster", "publish", operator, rosterFile, "--timeout=120");
     assertThat(federation.getStartedConfig(REGION_0).getRoster().getVersion()).isEqualTo(1);
 
@@ -173,7 +161,7 @@ class RecoveryOutcomeTest {
     federation.stopNode(NATIONAL_ID);
     DurableFiles.deleteRecursively(getDataDirectory(NATIONAL_ID));
     InProcessFederation.copyDirectory(directory.resolve("backup"), getDataDirectory(NATIONAL_ID));
-    DataLossMarker.writeMarker(getDataDirectory(NATIONAL_ID));
+
     federation.startNode(NATIONAL_ID);
   }
 

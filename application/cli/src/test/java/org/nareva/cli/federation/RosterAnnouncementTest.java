@@ -295,7 +295,7 @@ class RosterAnnouncementTest {
       leader.installRoster(consortium.signRoster("--replace", request), DurableFiles::write);
 
       try (var holders = new KeyHolders(NodeConfig.load(leaderPath))) {
-        assertThat(holders.fetchRounds()).hasSizeGreaterThanOrEqualTo(5);
+        assertThat(holders.renewConnections()).isGreaterThanOrEqualTo(5);
       }
     }
   }

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.nareva.aggregator.recovery.RegionClients;
+import org.nareva.aggregator.copies.RegionClients;
 import org.nareva.client.RegionClient;
 import org.nareva.client.RosterRecovery;
 import org.nareva.config.EnrolmentRequest;

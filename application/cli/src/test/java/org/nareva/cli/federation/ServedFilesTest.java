@@ -54,7 +54,7 @@ class ServedFilesTest {
     federation.stopNode(NATIONAL_ID);
     DurableFiles.deleteRecursively(data);
     copyDirectory(directory.resolve("backup"), data);
-    federation.isMethodBlocked = "ClaimGeneration"::equals;
+    federation.isMethodBlocked = "ClaimEpoch"::equals;
     federation.startNode(NATIONAL_ID);
     federation.awaitLeaderStatus(_ -> true);
 

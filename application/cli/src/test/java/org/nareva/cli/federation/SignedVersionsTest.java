@@ -52,6 +52,7 @@ class SignedVersionsTest {
   @Test
   void replicaSignsOnlyARecordThatItHasApplied() throws Exception {
     try (var federation = new InProcessFederation(directory, List.of(8), 1, 1)) {
+      federation.startKeyHolders();
       federation.startNode("national-0");
       federation.startNode("region-0-replica-0");
       Version saved = federation.getLatestVersion();

@@ -217,7 +217,7 @@ public final class AppliedState implements ReplicatedState {
     hasConfirmedTerm = true;
   }
 
-  /** A national recovery adds the regions' records, whose files only this disk may have. */
+  /** A national recovery adds the key holders' records, whose files only this disk may have. */
   @Override
   public boolean mayRecoverCommands() {
     return tier == Tier.NATIONAL && !hasConfirmedTerm;

@@ -17,8 +17,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.AggregatorOptions;
-import org.nareva.aggregator.recovery.DataLossMarker;
-import org.nareva.aggregator.recovery.TermConfirmation;
+import org.nareva.aggregator.recovery.RecoveryStatus;
 import org.nareva.aggregator.state.RecoveryGrace;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
@@ -61,9 +60,9 @@ public final class LocalReplica implements AutoCloseable {
   public final Tier tier;
   public final AppliedState applied;
   public final ReplicaGroup group;
-  public final TermConfirmation confirmation;
+  public final RecoveryStatus recovery;
   public final WorkMonitor work;
-  public final DataLossMarker dataLossMarker;
+
   public final Consumer<AggregatorEvent> listener;
 
   /**
@@ -86,7 +85,7 @@ public final class LocalReplica implements AutoCloseable {
     this.config = config;
     tier = config.getSelf().role() == Role.NATIONAL ? Tier.NATIONAL : Tier.REGIONAL;
     listener = options.listener();
-    dataLossMarker = new DataLossMarker(config.getDataDirectory());
+
     // The group replays its log before start() returns.
     AtomicReference<Optional<ReplicaGroup>> started = new AtomicReference<>(Optional.empty());
     applied =
@@ -96,7 +95,7 @@ public final class LocalReplica implements AutoCloseable {
     started.set(Optional.of(group));
     work = group.getHealthProbes().work;
     batcher = new CommandBatcher(group::propose, GroupCommit.MAX_DELAY);
-    confirmation = new TermConfirmation(group::getTerm, applied);
+    recovery = new RecoveryStatus(tier, group, applied);
   }
 
   /** Returns a new channel to each other replica of this group, by id. The caller closes them. */
@@ -229,7 +228,7 @@ public final class LocalReplica implements AutoCloseable {
   /** Returns a national state that has every served version. Only that proves an absence. */
   public GroupState readConfirmed() throws InterruptedException {
     while (true) {
-      long term = confirmation.awaitConfirmed();
+      long term = recovery.awaitConfirmed();
       GroupState state = readLinearizable();
       // An election or a recovery may have begun during the read.
       if (term == group.getTerm() && !state.getRecovery().getInProgress()) {

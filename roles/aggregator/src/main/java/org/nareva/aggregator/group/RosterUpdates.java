@@ -157,7 +157,7 @@ public final class RosterUpdates implements AutoCloseable {
         && !round.getSpec().isEmpty()
         && round.getRosterVersion() == replica.getRoster().getVersion()
         && replica.group.findLeaderId().isPresent()
-        && !(replica.confirmation.needsRecovery() && replica.dataLossMarker.isPresent())
+        && !(replica.recovery.needsRecovery() && !replica.recovery.hasConfirmedTerm())
         && System.nanoTime() - timed.openedAtNanos() < maxAge.toNanos();
   }
 
@@ -232,7 +232,7 @@ public final class RosterUpdates implements AutoCloseable {
         && current.getVersion() > Rosters.getLast(state).getVersion()) {
       // The first roster, or one that an administrator installed while the group had no leader.
       commitRoster(replica, state, current);
-    } else if (replica.group.isLeader() && replica.confirmation.isConfirmed()) {
+    } else if (replica.group.isLeader() && replica.recovery.isConfirmed()) {
       // Rounds may follow each other without a gap in which to fetch a follower's roster again.
       if (deferred != null
           && deferred.getVersion() > Rosters.getLast(state).getVersion()

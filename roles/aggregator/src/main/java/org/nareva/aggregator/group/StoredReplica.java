@@ -5,9 +5,8 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.nareva.aggregator.recovery.DataLossMarker;
+import org.nareva.aggregator.state.ServedVersions;
 import org.nareva.aggregator.state.Tier;
-import org.nareva.aggregator.state.WitnessPolicy;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.replication.PayloadArchive;
 import org.nareva.replication.consensus.LogReplay;
@@ -20,9 +19,7 @@ import org.nareva.storage.ReplicaProgress;
 public record StoredReplica(Tier tier, boolean hasPeers) implements ReplicaBackup.Format {
   @Override
   public List<String> listStaleMarkers() {
-    return tier == Tier.NATIONAL
-        ? List.of(StaleMarker.FILE_NAME, DataLossMarker.FILE_NAME)
-        : List.of(StaleMarker.FILE_NAME);
+    return List.of(StaleMarker.FILE_NAME);
   }
 
   @Override
@@ -41,10 +38,10 @@ public record StoredReplica(Tier tier, boolean hasPeers) implements ReplicaBacku
   }
 
   private ReplicaProgress createProgress(GroupState state, LogReplay.LastEntry last) {
-    boolean isNational = tier == Tier.NATIONAL;
+
     return new ReplicaProgress(
-        isNational ? state.getRecovery().getGeneration() : state.getWitness().getGeneration(),
-        WitnessPolicy.getServedCount(tier, state),
+        state.getRecovery().getEpoch(),
+        ServedVersions.getCount(tier, state),
         state.getRound().getNumber(),
         last.term(),
         last.index());

@@ -257,8 +257,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
     if (stalledNanos <= 0) {
       return lastCheckNanos + Math.min(STALL_NANOS - stalledNanos, MAX_CHECK_INTERVAL_NANOS);
     }
-    boolean isWorkDue =
-        Rounds.isInProgress(replica.getRound()) || replica.confirmation.needsRecovery();
+    boolean isWorkDue = Rounds.isInProgress(replica.getRound()) || replica.recovery.needsRecovery();
     return lastCheckNanos
         + Math.clamp(
             stalledNanos,
@@ -299,7 +298,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
 
   /** Returns once the leader's steps are all fine, no peer is better, or the term is ending. */
   private void checkSteps(Set<LeaderStep> dueSteps) throws InterruptedException {
-    steps.isRecovering = replica.confirmation.needsRecovery();
+    steps.isRecovering = replica.recovery.needsRecovery();
     Stopwatch checkTime = Stopwatch.createStarted();
     var policy = new TransferPolicy();
     Map<String, Future<byte[]>> calls = new HashMap<>();

@@ -6,7 +6,7 @@ import org.nareva.aggregator.state.Tier;
 /** What a leader must be able to do, most important first. Any replica can try each step. */
 public enum LeaderStep {
   UPSTREAM("reach the national leader, or 5 key holders"),
-  WITNESSES("reach a quorum of regions"),
+  REGIONS("reach a region"),
   SIGNERS("reach the API ports of a majority of its group"),
   DISK("write to its disk", Duration.ofMillis(250)),
   /** Has no trial: it fails while the replica's real work blocks or keeps failing. */

@@ -50,7 +50,7 @@ final class LeaderSteps implements StepTrials.Performer, AutoCloseable {
   public boolean performStep(LeaderStep step) throws IOException, InterruptedException {
     return switch (step) {
       case UPSTREAM -> role.reachesUpstream(TIMEOUT);
-      case WITNESSES -> role.reachesWitnesses(isRecovering, TIMEOUT);
+      case REGIONS -> role.reachesRegion(TIMEOUT);
       case SIGNERS -> reachesSigners();
       case DISK -> probeDisk();
       case WORK -> finishesWork();

@@ -10,9 +10,9 @@ import org.nareva.aggregator.rpc.MethodBinder;
 import org.nareva.aggregator.state.OpeningPolicy;
 import org.nareva.aggregator.state.RoundHistory;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.ServedVersions;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.state.TrainerFailures;
-import org.nareva.aggregator.state.WitnessPolicy;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.client.ExpiringCertificates;
@@ -30,7 +30,7 @@ public final class StatusHandlers {
   private static final List<LeaderStep> LEADER_STEPS =
       List.of(
           LeaderStep.UPSTREAM,
-          LeaderStep.WITNESSES,
+          LeaderStep.REGIONS,
           LeaderStep.SIGNERS,
           LeaderStep.DISK,
           LeaderStep.WORK);
@@ -90,16 +90,11 @@ public final class StatusHandlers {
       if (replica.isStorageUnavailable) {
         status.setDelayCause("national disks are full or failing");
       }
-      replica.getRoster().getRegionIds().stream()
-          .filter(id -> status.getLeader() && replica.confirmation.hasConflict(id))
-          .forEach(status::addConflictingRegions);
+
       status.setUnservedPaidRounds(state.getUnservedPaidRounds());
-      boolean hasConfirmedTerm = replica.confirmation.getConfirmedTerm() > 0;
-      status.setReady(status.getReady() && hasConfirmedTerm);
-      if (status.getLeader() && (!hasConfirmedTerm || replica.confirmation.needsRecovery())) {
-        status.setRecoveryProgress(replica.confirmation.getDetail());
-      } else if (status.getLeader() && WitnessPolicy.findLatestServed(state).isEmpty()) {
-        status.setRecoveryProgress(WitnessPolicy.describeWait(state));
+      status.setReady(status.getReady() && replica.recovery.hasConfirmedTerm());
+      if (status.getLeader()) {
+        role.addLeaderStatus(status);
       }
     }
     replica
@@ -128,7 +123,7 @@ public final class StatusHandlers {
                 : Rounds.countCheckedInSites(round))
         .setAcceptedChildren(Rounds.getAcceptedChildren(round).size())
         .addAllRecentRounds(RoundHistory.listRecentRounds(state))
-        .setLatestVersion(Math.max(0, WitnessPolicy.getServedCount(replica.tier, state) - 1))
+        .setLatestVersion(Math.max(0, ServedVersions.getCount(replica.tier, state) - 1))
         .setPaused(!state.getPauseCause().isEmpty())
         .setPauseCause(state.getPauseCause())
         .setFailureEvidence(TrainerFailures.getEvidence(state))

@@ -12,8 +12,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.serving.FileLease;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.ServedVersions;
 import org.nareva.aggregator.state.Tier;
-import org.nareva.aggregator.state.WitnessPolicy;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.config.ConfigException;
 import org.nareva.config.FileStamp;
@@ -62,7 +62,7 @@ final class ValidationScores implements AutoCloseable {
     }
     // The cache's key is the number, which a recovery can reuse until the version is served.
     List<Integer> selected =
-        selectVersions((int) WitnessPolicy.getServedCount(Tier.NATIONAL, state) - 1);
+        selectVersions((int) ServedVersions.getCount(Tier.NATIONAL, state) - 1);
     aucByVersion.keySet().retainAll(selected);
     if (worker == null || !worker.isAlive()) {
       worker =

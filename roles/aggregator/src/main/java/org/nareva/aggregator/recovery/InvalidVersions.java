@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Discards a round's version that an earlier leader miscomputed. That is a step of a recovery,
- * which keeps a record that a region stores, and starts a generation in which its number is free.
+ * which keeps a certified record, and starts an epoch in which its number is free.
  */
 public final class InvalidVersions {
   private static final Logger LOGGER = LoggerFactory.getLogger(InvalidVersions.class);
@@ -42,8 +42,8 @@ public final class InvalidVersions {
     this.deriver = deriver;
   }
 
-  /** Requests at most one recovery in a term. A leader that miscomputes must not discard. */
-  public void requestRecoveryIfRejected(GroupState state) {
+  /** Returns true at most once in a term. A leader that miscomputes must not discard. */
+  boolean hasNewRejection(GroupState state) {
     long currentTerm = replica.group.getTerm();
     if (term != currentTerm) {
       term = currentTerm;
@@ -51,11 +51,12 @@ public final class InvalidVersions {
     }
     if (inheritedVersions.stream().anyMatch(pending -> isRejected(state, pending.getNumber()))) {
       inheritedVersions = List.of();
-      replica.confirmation.requestRecovery(term);
+      return true;
     }
+    return false;
   }
 
-  /** Requires that the heads of the regions' chains have been restored. */
+  /** Requires that the certified records have been adopted. */
   void discardRejected() throws IOException, InterruptedException {
     GroupState state = replica.getState();
     for (Version version : Derivations.listPendingVersions(state)) {
@@ -78,7 +79,7 @@ public final class InvalidVersions {
         && signatures.isRejectedByMajority(state.getVersions((int) number));
   }
 
-  /** Replicas also reject a valid record, if they have signed another one of its number. */
+  /** A majority's rejection is unsigned, so this leader derives the version itself. */
   private boolean failsDerivation(GroupState state, Version version)
       throws IOException, InterruptedException {
     try {

@@ -95,8 +95,8 @@ final class ActionRunner {
   private static boolean isOwnFailure(Action action, Exception failure) {
     boolean dependsOnOtherGroup =
         action instanceof Action.CopyVersionFiles
-            || action instanceof Action.UpdateWitness
-            || action instanceof Action.Recover;
+            || action instanceof Action.UpdateRegion
+            || action instanceof Action.Certify;
     return !dependsOnOtherGroup
         && switch (failure) {
           case RefusedException refusal -> refusal.getReason() == Reason.STORAGE_FAILURE;

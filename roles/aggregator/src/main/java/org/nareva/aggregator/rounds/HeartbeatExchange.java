@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.state.RecoveryGrace;
 import org.nareva.aggregator.state.Rounds;
-import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.HeartbeatAttachment;
 
 /** Encodes and applies the state that a leader attaches to its Raft heartbeats. Thread-safe. */
@@ -13,8 +12,6 @@ record HeartbeatExchange(LocalReplica replica, TimerExchange timers) {
     return HeartbeatAttachment.newBuilder()
         .setTimers(timers.exportTimers())
         .setExtensionAgeMillis(TimerExchange.getMillisSince(replica.recoveryGrace.resumedAtNanos()))
-        .setIsChainConfirmed(
-            replica.tier == Tier.REGIONAL && replica.dataLossMarker.isChainConfirmed())
         .build()
         .toByteArray();
   }
@@ -26,10 +23,6 @@ record HeartbeatExchange(LocalReplica replica, TimerExchange timers) {
     if (attachment.hasExtensionAgeMillis()) {
       replica.recoveryGrace =
           new RecoveryGrace(TimerExchange.subtractFromNow(attachment.getExtensionAgeMillis()));
-    }
-    // Only a regional leader receives StoreChain, and a repeated call adds no log entry.
-    if (attachment.getIsChainConfirmed() && replica.group.isReady()) {
-      replica.dataLossMarker.deleteMarkerAsync();
     }
   }
 }

@@ -1,8 +1,8 @@
 package org.nareva.aggregator.rounds;
 
-import com.google.common.collect.Maps;
 import io.grpc.BindableService;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -10,15 +10,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.checkpoint.CheckpointClient;
+import org.nareva.aggregator.checkpoint.HolderConnections;
+import org.nareva.aggregator.copies.RegionClients;
+import org.nareva.aggregator.copies.RegionUpdates;
 import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.http.VersionSource;
-import org.nareva.aggregator.recovery.ContinuityProbe;
+import org.nareva.aggregator.recovery.Certifier;
 import org.nareva.aggregator.recovery.InvalidVersions;
 import org.nareva.aggregator.recovery.NationalRecovery;
-import org.nareva.aggregator.recovery.RegionClients;
-import org.nareva.aggregator.recovery.RegionSurvey;
-import org.nareva.aggregator.recovery.Witnesses;
 import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
 import org.nareva.aggregator.rpc.OperatorHandlers;
@@ -38,9 +39,8 @@ import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.RecoveryGrace;
 import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.ServedVersions;
 import org.nareva.aggregator.state.StoragePolicy;
-import org.nareva.aggregator.state.WitnessPolicy;
-import org.nareva.aggregator.state.WitnessQuorum;
 import org.nareva.aggregator.unmasking.KeyHolders;
 import org.nareva.aggregator.unmasking.KeyUsageReporter;
 import org.nareva.aggregator.unmasking.ShareRelay;
@@ -64,12 +64,12 @@ import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundDirective;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBatchReply;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.SignedVersion;
-import org.nareva.replication.Futures;
 
 /** The national tier: its children are regions, and it drives the key holders. */
 public final class NationalRole implements TierRole {
@@ -89,13 +89,15 @@ public final class NationalRole implements TierRole {
   private final VersionSigner signer;
   private final SignatureCollector signatures;
   private final RegionClients regions;
-  private final Witnesses witnesses;
-  private final InvalidVersions invalidVersions;
-  private final ContinuityProbe continuity;
+  private final RegionUpdates regionUpdates;
+  private final HolderConnections holderConnections;
+  private final Certifier certifier;
   private final RoundKeyMonitor keys;
 
-  /** Only the leader loop uses these two. */
+  /** Only the leader loop uses these three. */
   private boolean wasRecovering;
+
+  private long lastConfirmedNanos;
 
   private DeliveryOutage deliveryOutage = new DeliveryOutage();
 
@@ -117,14 +119,21 @@ public final class NationalRole implements TierRole {
     signatures = new SignatureCollector(replica, signer);
     regions = new RegionClients(replica.config);
     fileRepair = new FileRepair(replica, deriver, regions);
-    witnesses = new Witnesses(replica, regions, signatures);
-    invalidVersions = new InvalidVersions(replica, signatures, deriver);
-    publisher = new ModelPublisher(replica, witnesses, deriver);
-    continuity = new ContinuityProbe(replica, replica.confirmation);
+    regionUpdates = new RegionUpdates(replica, regions, signatures);
+    holderConnections = new HolderConnections(replica.config);
+    var checkpoints =
+        new CheckpointClient(holderConnections, replica::getRoster, new SecureRandom());
+    var invalidVersions = new InvalidVersions(replica, signatures, deriver);
+    var recovery =
+        new NationalRecovery(
+            replica, checkpoints, keyHolders, regions, fileRepair, invalidVersions);
+    certifier =
+        new Certifier(replica, checkpoints, recovery, signatures, regionUpdates, invalidVersions);
+    publisher = new ModelPublisher(replica, certifier, deriver);
     shareRelay = new ShareRelay(replica, keyHolders);
     versionPublisher =
         new VersionPublisher(replica, keyHolders, shareRelay, versionWriter, deriver);
-    versions = new NationalVersions(replica, signatures, witnesses);
+    versions = new NationalVersions(replica, signatures, checkpoints);
   }
 
   @Override
@@ -156,7 +165,7 @@ public final class NationalRole implements TierRole {
         AggregatorGrpc.getSignVersionMethod(),
         request -> {
           authorizer.requirePeer();
-          return signer.signRecord(request.getRecord());
+          return signer.signRecord(request);
         });
 
     OperatorHandlers.bindPublishModel(binder, authorizer, publisher);
@@ -170,7 +179,7 @@ public final class NationalRole implements TierRole {
 
   @Override
   public List<BindableService> getServices() {
-    return List.of(continuity);
+    return List.of();
   }
 
   @Override
@@ -198,11 +207,10 @@ public final class NationalRole implements TierRole {
     boolean needsBase =
         state.getRound().getNumber() > 0
             && !Rounds.isAtLeast(state.getRound().getPhase(), Phase.PHASE_SEALED);
-    if (!replica.confirmation.isConfirmed()
-        || (needsBase && !PaidRounds.isBaseVersionServed(state))) {
+    if (!replica.recovery.isConfirmed() || (needsBase && !PaidRounds.isBaseVersionServed(state))) {
       return Optional.empty();
     }
-    SignedVersion base = state.getRecovery().getWitnessed().getHead().getVersion();
+    SignedVersion base = state.getRecovery().getServed().getHead().getVersion();
     return Optional.of(
         Rounds.createView(state.getRound()).toBuilder().setBaseVersion(base).build());
   }
@@ -232,16 +240,19 @@ public final class NationalRole implements TierRole {
 
   private Set<Action> decideActions(
       AppliedState.TimedState timed, long activeSinceNanos, Liveness liveness, PolicyClock clock) {
-    if (!replica.confirmation.isConfirmed()) {
-      wasRecovering |= replica.confirmation.needsRecovery();
-      return replica.confirmation.needsRecovery()
-          ? Set.of(new Action.Recover(replica.group.getTerm()))
-          : Set.of();
+    if (!replica.recovery.isConfirmed()) {
+      // A failover's recovery takes a few round trips, and so extends no deadline.
+      wasRecovering |=
+          !replica.recovery.hasConfirmedTerm()
+              || timed.state().getRecovery().getInProgress()
+              || clock.hasElapsed(lastConfirmedNanos, OutageDetector.THRESHOLD);
+      return certifier.decideActions(timed.state());
     }
+    lastConfirmedNanos = clock.getNowNanos();
     // A recovery may have finished since the caller read its state.
     AppliedState.TimedState confirmed = replica.applied.getCurrent();
-    invalidVersions.requestRecoveryIfRejected(confirmed.state());
-    Set<Action> actions = witnesses.decideActions(confirmed.state());
+
+    Set<Action> actions = certifier.decideActions(confirmed.state());
     wasRecovering |=
         deliveryOutage.recordState(
             liveness.reports().isEmpty(),
@@ -249,7 +260,7 @@ public final class NationalRole implements TierRole {
             confirmed,
             replica.getSchedule(),
             clock);
-    if (WitnessPolicy.mayExtendChain(confirmed.state())) {
+    if (ServedVersions.mayExtendChain(confirmed.state())) {
       if (wasRecovering) {
         wasRecovering = false;
         replica.recoveryGrace = new RecoveryGrace(clock.getNowNanos());
@@ -292,7 +303,7 @@ public final class NationalRole implements TierRole {
         new NationalPolicy.Inputs(
             roster,
             keyReport,
-            keys.reachesWitnesses(),
+            keys.reachesRegion(),
             liveness,
             getOpenedAtNanos(timed),
             replica.recoveryGrace.adjustPhaseStart(inPhaseSinceNanos),
@@ -311,10 +322,10 @@ public final class NationalRole implements TierRole {
   public void perform(Action action) throws IOException, InterruptedException {
     switch ((Action.National) action) {
       case Action.Initialize _ -> versionWriter.saveInitial();
-      case Action.Recover recovery ->
-          new NationalRecovery(replica, regions, witnesses, keyHolders, fileRepair, invalidVersions)
-              .recoverGroup(recovery.term());
-      case Action.UpdateWitness update -> witnesses.updateWitness(update.regionId());
+      case Action.Certify certification -> certifier.certifyChanges(certification.term());
+      case Action.PrepareVersion preparation -> certifier.prepareVersion(preparation);
+      case Action.CheckHolders _ -> certifier.checkHolders();
+      case Action.UpdateRegion update -> regionUpdates.updateRegion(update.regionId());
       case Action.CollectKeys collection -> keys.collectKeys(collection.round());
       case Action.ConfirmKeys _ -> keys.confirmKeys(replica.getSpec(replica.getRound().getSpec()));
       case Action.Publish publication -> versionPublisher.publishVersion(publication.round());
@@ -339,31 +350,34 @@ public final class NationalRole implements TierRole {
   }
 
   @Override
-  public boolean reachesWitnesses(boolean recovering, Duration timeout)
-      throws InterruptedException {
-    WitnessQuorum quorum = WitnessQuorum.create(replica.getState(), replica.getRoster());
-    try (var survey =
-        new RegionSurvey<>(
-            replica, "GetStatus", id -> regions.getClient(id).reachesLeader(timeout))) {
-      return survey.waitUntil(
-          replies -> {
-            Set<String> reachedIds = Maps.filterValues(replies, reached -> reached).keySet();
-            return quorum.isWriteQuorum(reachedIds)
-                && (!recovering || quorum.isReadQuorum(reachedIds));
-          },
-          timeout);
-    }
+  public boolean reachesRegion(Duration timeout) throws InterruptedException {
+    return regionUpdates.reachesRegions(1, timeout);
   }
 
   @Override
   public boolean reachesEveryRegion(Duration timeout) throws InterruptedException {
-    var regionIds = replica.getRoster().getRegionIds();
-    return Futures.awaitSuccesses(
-        regionIds, regionIds.size(), id -> regions.getClient(id).reachesLeader(timeout));
+    return regionUpdates.reachesRegions(replica.getRoster().getRegionIds().size(), timeout);
+  }
+
+  @Override
+  public void addLeaderStatus(ReplicaStatus.Builder status) {
+    GroupState state = replica.getState();
+    status.addAllConflictingRegions(regionUpdates.listConflictingIds());
+    String unserved =
+        "version %d is not served yet".formatted(Math.max(0, state.getVersionsCount() - 1));
+    String failure = certifier.getFailure();
+    if (!replica.recovery.isConfirmed()) {
+      status.setRecoveryProgress(replica.recovery.getDetail());
+    } else if (ServedVersions.findLatest(state).isEmpty()) {
+      status.setRecoveryProgress(failure.isEmpty() ? unserved : unserved + "; " + failure);
+    } else if (!failure.isEmpty() && !PaidRounds.isBaseVersionServed(state)) {
+      status.setDelayCause(unserved + "; " + failure);
+    }
   }
 
   @Override
   public void setLeading(boolean leading) {
+    lastConfirmedNanos = System.nanoTime();
     tally = null;
     deliveryOutage = new DeliveryOutage();
   }
@@ -388,7 +402,7 @@ public final class NationalRole implements TierRole {
   public void close() {
     derivationScheduler.close();
     fileRepair.close();
-    continuity.close();
+    holderConnections.close();
     regions.close();
     signatures.close();
     keyUsage.close();

@@ -11,12 +11,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.nareva.aggregator.copies.CopyService;
+import org.nareva.aggregator.copies.VersionFileCopier;
 import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.http.VersionSource;
-import org.nareva.aggregator.recovery.ContinuityProbe;
-import org.nareva.aggregator.recovery.TermConfirmation;
-import org.nareva.aggregator.recovery.WitnessService;
 import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
 import org.nareva.aggregator.serving.FileSource;
@@ -36,7 +35,6 @@ import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.WastedRounds;
 import org.nareva.aggregator.versions.RegionalVersions;
-import org.nareva.aggregator.versions.VersionFileCopier;
 import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.client.RoundSubscription;
@@ -81,10 +79,6 @@ public final class RegionalRole implements TierRole {
   private final GrantHandler grants;
   private final ReceiptForwarder receipts;
 
-  /** Separate from the replica's own, whose failed probe would start a national recovery. */
-  private final TermConfirmation confirmation;
-
-  private final ContinuityProbe continuity;
   private final AtomicInteger openingFailureCount = new AtomicInteger();
 
   /** Each term starts with no view, so a restarted region offers no spec on its own authority. */
@@ -107,8 +101,6 @@ public final class RegionalRole implements TierRole {
     grants = new GrantHandler(replica, children, () -> subscription, () -> liveness);
     summaries = new SummarySender(replica, national, sum);
     versions = new RegionalVersions(replica, national);
-    confirmation = new TermConfirmation(replica.group::getTerm, replica.applied);
-    continuity = new ContinuityProbe(replica, confirmation);
   }
 
   @Override
@@ -265,8 +257,7 @@ public final class RegionalRole implements TierRole {
 
   @Override
   public List<BindableService> getServices() {
-    return List.of(
-        new WitnessService(replica, national, copier, () -> liveness, confirmation), continuity);
+    return List.of(new CopyService(replica, copier));
   }
 
   @Override
@@ -294,7 +285,7 @@ public final class RegionalRole implements TierRole {
 
   @Override
   public void close() {
-    continuity.close();
+
     national.close();
   }
 

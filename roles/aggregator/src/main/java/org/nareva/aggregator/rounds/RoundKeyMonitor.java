@@ -37,7 +37,7 @@ final class RoundKeyMonitor {
   private final KeyHolders keyHolders;
   private final TierRole role;
   private volatile @Nullable TimedReport latest;
-  private volatile boolean reachesWitnesses;
+  private volatile boolean reachesRegion;
 
   RoundKeyMonitor(LocalReplica replica, KeyHolders keyHolders, TierRole role) {
     this.role = role;
@@ -65,11 +65,11 @@ final class RoundKeyMonitor {
   }
 
   /**
-   * Returns whether enough regions answered while the keys were last fetched. Their subscriptions
-   * do not show that, since a record travels on connections in the other direction.
+   * Returns whether a region answered while the keys were last fetched. Their subscriptions do not
+   * show that, since a record travels on connections in the other direction.
    */
-  boolean reachesWitnesses() {
-    return reachesWitnesses;
+  boolean reachesRegion() {
+    return reachesRegion;
   }
 
   /** Fetches the keys for the spec of {@code round}, until the thread is interrupted. */
@@ -82,10 +82,9 @@ final class RoundKeyMonitor {
       long rosterVersion = replica.getRoster().getVersion();
       Duration linger = usesShortLinger ? SHORT_LINGER : KeyHolders.KEY_TIMEOUT;
       CompletableFuture<Boolean> probe =
-          Futures.startTask(
-              () -> role.reachesWitnesses(/* recovering= */ false, KeyHolders.KEY_TIMEOUT));
+          Futures.startTask(() -> role.reachesRegion(KeyHolders.KEY_TIMEOUT));
       List<Signed> keys = keyHolders.fetchRoundKeys(round, linger);
-      reachesWitnesses = LocalReplica.awaitResult(probe);
+      reachesRegion = LocalReplica.awaitResult(probe);
       // A refresh must not drop a holder that has already answered, and is only slow.
       usesShortLinger &= keys.size() < Roster.KEY_HOLDER_COUNT && attempt == 1;
       // Each key missing from the spec is one failure fewer that the round survives, so a holder

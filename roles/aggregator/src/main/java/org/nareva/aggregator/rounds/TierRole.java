@@ -23,6 +23,7 @@ import org.nareva.config.Member;
 import org.nareva.documents.RoundSpec;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundDirective;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBundle;
@@ -100,12 +101,8 @@ public interface TierRole extends AutoCloseable {
   /** Returns whether the national leader, or else 5 key holders, answer. Runs on followers too. */
   boolean reachesUpstream(Duration timeout) throws InterruptedException;
 
-  /**
-   * Returns whether enough regions answer to store a version and, if {@code recovering}, to
-   * recover.
-   */
-  default boolean reachesWitnesses(boolean recovering, Duration timeout)
-      throws InterruptedException {
+  /** Returns whether a region answers that could store a version. */
+  default boolean reachesRegion(Duration timeout) throws InterruptedException {
     return true;
   }
 
@@ -113,6 +110,9 @@ public interface TierRole extends AutoCloseable {
   default CompletableFuture<List<String>> findUnreachableHolders(Duration timeout) {
     return CompletableFuture.completedFuture(List.of());
   }
+
+  /** Adds what only this tier's leader knows. */
+  default void addLeaderStatus(ReplicaStatus.Builder status) {}
 
   default boolean reachesEveryRegion(Duration timeout) throws InterruptedException {
     return true;

@@ -54,7 +54,7 @@ public final class Authorizer {
   void requireConfirmedTerm() {
     try {
       if (replica.tier == Tier.NATIONAL) {
-        replica.confirmation.awaitConfirmed();
+        replica.recovery.awaitConfirmed();
       }
     } catch (InterruptedException e) {
       throw MethodBinder.handleInterrupt();

@@ -7,10 +7,8 @@ import java.io.IOException;
 import java.time.Duration;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.RosterUpdates;
+import org.nareva.aggregator.state.CheckpointPolicy;
 import org.nareva.aggregator.state.Commands;
-import org.nareva.aggregator.state.Rosters;
-import org.nareva.aggregator.state.WitnessPolicy;
-import org.nareva.aggregator.state.WitnessQuorum;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.versions.ModelPublisher;
 import org.nareva.config.Member;
@@ -27,8 +25,7 @@ import org.nareva.transport.Callers;
 
 /** Answers operators' commands, and requests for the roster. */
 public final class OperatorHandlers {
-  private static final Duration WITNESS_TIMEOUT = Duration.ofMillis(500);
-  private static final Duration ROSTER_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration STORE_TIMEOUT = Duration.ofMillis(500);
 
   private final LocalReplica replica;
   private final Authorizer authorizer;
@@ -58,34 +55,20 @@ public final class OperatorHandlers {
     if (request.hasPublishRoster()) {
       rosters.publishRoster(request.getPublishRoster());
     } else if (request.hasWaiveRegions()) {
-      replica.confirmation.waiveRegions(request.getWaiveRegions());
+      replica.recovery.waiveNodes(request.getWaiveRegions());
     } else {
       authorizer.requireConfirmedTerm();
       replica.commit(Commands.forRound(0).setControl(request).build());
     }
     return ControlReply.newBuilder()
-        .setIsUnwitnessed(
-            (request.getSetPaused() && !awaitWitnessedControls())
-                || (request.hasPublishRoster() && !awaitWitnessedRoster()))
+        .setIsUnwitnessed(request.getSetPaused() && !awaitStoredControls())
         .build();
   }
 
-  private boolean awaitWitnessedControls() throws InterruptedException {
+  private boolean awaitStoredControls() throws InterruptedException {
     GroupState state = replica.getState();
     return replica.applied.stateChanged.waitUntil(
-        () ->
-            WitnessPolicy.areControlsWitnessed(
-                state, replica.getRoster(), replica.confirmation.getWitnessStatuses()),
-        WITNESS_TIMEOUT);
-  }
-
-  private boolean awaitWitnessedRoster() throws InterruptedException {
-    GroupState state = replica.getState();
-    long version = Rosters.getLast(state).getVersion();
-    WitnessQuorum quorum = WitnessQuorum.create(state, replica.getRoster());
-    return replica.applied.stateChanged.waitUntil(
-        () -> quorum.isWriteQuorum(replica.confirmation.listRegionsWithRoster(version)),
-        ROSTER_TIMEOUT);
+        () -> CheckpointPolicy.areControlsStored(replica.getState(), state), STORE_TIMEOUT);
   }
 
   private RosterFile getRoster(RosterRequest request) {

@@ -1,12 +1,15 @@
 package org.nareva.aggregator.signing;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
+import org.nareva.aggregator.checkpoint.CheckpointClient;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.http.VersionSource;
-import org.nareva.aggregator.recovery.Witnesses;
 import org.nareva.aggregator.state.RecordChains;
-import org.nareva.aggregator.state.WitnessPolicy;
+import org.nareva.aggregator.state.ServedVersions;
+import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.documents.Versions;
 import org.nareva.protocol.RefusedException;
@@ -15,17 +18,22 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.VersionChain;
 
-/** Answers reads of saved versions at a national replica. */
+/**
+ * Answers reads of saved versions at a national replica. A served version is final, so only the
+ * latest one, the approval and an absence need the key holders: any aggregator's disk may be old.
+ */
 public final class NationalVersions implements VersionSource {
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(3);
+
   private final LocalReplica replica;
   private final SignatureCollector signatures;
-  private final Witnesses witnesses;
+  private final CheckpointClient holders;
 
   public NationalVersions(
-      LocalReplica replica, SignatureCollector signatures, Witnesses witnesses) {
+      LocalReplica replica, SignatureCollector signatures, CheckpointClient holders) {
     this.replica = replica;
     this.signatures = signatures;
-    this.witnesses = witnesses;
+    this.holders = holders;
   }
 
   @Override
@@ -49,19 +57,43 @@ public final class NationalVersions implements VersionSource {
 
   private ByteString readRecord(OptionalLong number) throws InterruptedException {
     replica.requireReady();
-    GroupState state = replica.getState();
-    if (number.isEmpty() || !WitnessPolicy.isWitnessed(state, number.getAsLong())) {
-      state = replica.readConfirmed();
+    long requested = number.orElse(-1);
+    if (requested < 0 || !ServedVersions.isServed(replica.getState(), requested)) {
+      long latest = confirmLatest();
+      requested = number.orElse(latest);
+      if (requested > latest && requested < replica.getState().getVersionsCount()) {
+        long savedNumber = requested;
+        awaitState(savedNumber, state -> ServedVersions.isServed(state, savedNumber));
+      } else if (requested < 0 || requested > latest) {
+        throw new RefusedException(
+            Reason.NOT_FOUND, "version " + requested + " does not exist; the latest is " + latest);
+      }
     }
-    long latest = WitnessPolicy.findLatestServed(state).orElse(-1);
-    if (latest < 0 && (number.isEmpty() || state.getVersionsCount() == 0)) {
-      throw new RefusedException(Reason.BUSY, WitnessPolicy.describeWait(state));
+    return replica.getState().getVersions((int) requested);
+  }
+
+  /** Returns a served version that is no older than any that was served before this call. */
+  private long confirmLatest() throws InterruptedException {
+    long bound =
+        holders.fetchServedBound(ServedVersions.getCount(Tier.NATIONAL, replica.getState()));
+    if (bound == 0) {
+      throw new RefusedException(Reason.BUSY, "the key holders have certified no version yet");
     }
-    long requested = number.orElse(latest);
-    if (requested < 0 || requested >= state.getVersionsCount()) {
+    awaitState(bound - 1, state -> ServedVersions.findLatest(state).orElse(-1) >= bound - 1);
+    return ServedVersions.getCount(Tier.NATIONAL, replica.getState()) - 1;
+  }
+
+  private void awaitState(long number, Predicate<GroupState> condition)
+      throws InterruptedException {
+    if (!replica.applied.stateChanged.waitUntil(
+        () -> condition.test(replica.getState()), WAIT_TIMEOUT)) {
       throw new RefusedException(
-          Reason.NOT_FOUND, "version " + requested + " does not exist; the latest is " + latest);
+          Reason.BUSY,
+          replica.recovery.isConfirmed()
+              ? "version %d is not served here yet"
+                  .formatted(
+                      Math.max(number, replica.getState().getRecovery().getAdoptedCount() - 1))
+              : replica.recovery.getDetail());
     }
-    return witnesses.awaitWitnessed(requested);
   }
 }

@@ -179,14 +179,19 @@ public final class RecordValidator {
   private Roster readRoster(GroupState state, Version version) throws IOException {
     require(version.hasRoster(), "it names no roster");
     BlobRef file = version.getRoster();
-    Roster cached = lastRosterByFile.get(file);
-    Roster roster = cached != null ? cached : rosterVerifier.apply(readFile(file));
-    lastRosterByFile = Map.of(file, roster);
+    Roster roster = readRoster(file);
     require(
         state.getRostersList().stream()
             .filter(committed -> committed.getFile().equals(file))
             .allMatch(committed -> committed.getVersion() == roster.getVersion()),
         "its roster was committed under another roster version");
+    return roster;
+  }
+
+  Roster readRoster(BlobRef file) throws IOException {
+    Roster cached = lastRosterByFile.get(file);
+    Roster roster = cached != null ? cached : rosterVerifier.apply(readFile(file));
+    lastRosterByFile = Map.of(file, roster);
     return roster;
   }
 

@@ -17,10 +17,13 @@ import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.config.Roster;
+import org.nareva.documents.Certificates;
 import org.nareva.documents.VersionSignatures;
 import org.nareva.documents.Versions;
+import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.Certificate;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaSignature;
 import org.nareva.protocol.v1.SignatureRequest;
@@ -50,6 +53,7 @@ public final class SignatureCollector implements AutoCloseable {
   private final VersionSigner signer;
   private final Map<String, ManagedChannel> peerChannels;
   private final Map<ByteString, SignatureSet> setsByRecord = new ConcurrentHashMap<>();
+  private final Map<ByteString, SignatureSet> endorsementsByRecord = new ConcurrentHashMap<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
   public SignatureCollector(LocalReplica replica, VersionSigner signer) {
@@ -65,11 +69,37 @@ public final class SignatureCollector implements AutoCloseable {
    * @throws RefusedException BUSY if no majority signs in time
    */
   public SignedVersion collectSignatures(ByteString record) throws InterruptedException {
-    SignatureSet set = setsByRecord.computeIfAbsent(record, SignatureSet::new);
-    SignedVersion head = replica.getState().getRecovery().getWitnessed().getHead().getVersion();
+    SignatureSet set = getSet(setsByRecord, SignatureRequest.newBuilder().setRecord(record));
+    SignedVersion head = replica.getState().getRecovery().getServed().getHead().getVersion();
     if (head.getRecord().equals(record)) {
       set.addCommittedSignatures(head.getSignaturesList(), replica.getRoster());
     }
+    return awaitMajority(set);
+  }
+
+  /** Signs a record that is not served yet, given the votes of the 5 holders that store it. */
+  public SignedVersion collectSignatures(ByteString record, Certificate proof)
+      throws InterruptedException {
+    SignatureRequest.Builder request =
+        SignatureRequest.newBuilder().setRecord(record).setProof(proof);
+    getSet(setsByRecord, request).request = request.build();
+    SignedVersion signed = collectSignatures(record);
+    endorsementsByRecord.remove(record);
+    return signed;
+  }
+
+  /** As {@link #collectSignatures(ByteString)}, for the key holders. */
+  public List<ReplicaSignature> collectEndorsements(ByteString record) throws InterruptedException {
+    var request = SignatureRequest.newBuilder().setRecord(record).setIsEndorsement(true);
+    return awaitMajority(getSet(endorsementsByRecord, request)).getSignaturesList();
+  }
+
+  private static SignatureSet getSet(
+      Map<ByteString, SignatureSet> sets, SignatureRequest.Builder request) {
+    return sets.computeIfAbsent(request.getRecord(), _ -> new SignatureSet(request.build()));
+  }
+
+  private SignedVersion awaitMajority(SignatureSet set) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + COLLECTION_TIMEOUT.toNanos();
     while (true) {
       Signal.Subscription change = set.changed.subscribe();
@@ -84,7 +114,7 @@ public final class SignatureCollector implements AutoCloseable {
         throw new RefusedException(
             Reason.BUSY,
             "no national majority has signed version %d: %s"
-                .formatted(Versions.parse(record).getNumber(), set.failuresByReplica));
+                .formatted(Versions.parse(set.record).getNumber(), set.failuresByReplica));
       }
       change.await(Duration.ofNanos(remainingNanos));
     }
@@ -92,7 +122,7 @@ public final class SignatureCollector implements AutoCloseable {
 
   /** Returns whether a majority has refused {@code record} with INTEGRITY_FAILURE. */
   public boolean isRejectedByMajority(ByteString record) {
-    SignatureSet set = setsByRecord.get(record);
+    SignatureSet set = endorsementsByRecord.get(record);
     return set != null
         && set.rejectingReplicaIds.size() >= VersionSignatures.getQuorumSize(replica.getRoster());
   }
@@ -117,7 +147,7 @@ public final class SignatureCollector implements AutoCloseable {
   private void runRequest(SignatureSet set, String replicaId) {
     try {
       try {
-        set.addSignature(requestSignature(set.record, replicaId), replica.getRoster());
+        set.addSignature(requestSignature(set.request, replicaId), replica.getRoster());
         set.failuresByReplica.remove(replicaId);
         set.rejectingReplicaIds.remove(replicaId);
       } catch (IOException | RuntimeException e) {
@@ -138,21 +168,21 @@ public final class SignatureCollector implements AutoCloseable {
     }
   }
 
-  private ReplicaSignature requestSignature(ByteString record, String replicaId)
+  private ReplicaSignature requestSignature(SignatureRequest request, String replicaId)
       throws IOException, InterruptedException {
     ManagedChannel channel = peerChannels.get(replicaId);
     if (channel == null) {
-      return signer.signRecord(record);
+      return signer.signRecord(request);
     }
     return AggregatorGrpc.newBlockingStub(channel)
         .withDeadlineAfter(REQUEST_TIMEOUT)
-        .signVersion(SignatureRequest.newBuilder().setRecord(record).build())
+        .signVersion(request)
         .toBuilder()
         .setReplicaId(replicaId)
         .build();
   }
 
-  /** Covers each witnessed record once for each roster. Until then, only the leader collects. */
+  /** Covers each served record once for each roster. Until then, only the leader collects. */
   private void runPrefetchLoop() {
     int collectedCount = 0;
     long rosterVersion = 0;
@@ -164,7 +194,7 @@ public final class SignatureCollector implements AutoCloseable {
           collectedCount = 0;
         }
         GroupState state = replica.getState();
-        int count = (int) state.getRecovery().getWitnessed().getCount();
+        int count = (int) state.getRecovery().getServed().getCount();
         if (!replica.group.isReady() || count <= collectedCount) {
           change.await(ROSTER_CHECK_INTERVAL);
         } else if (tryPrefetch(state.getVersionsList().subList(collectedCount, count))) {
@@ -203,8 +233,17 @@ public final class SignatureCollector implements AutoCloseable {
     private final Map<String, ReplicaSignature> signaturesByReplica = new TreeMap<>();
     private long rosterVersion;
 
-    SignatureSet(ByteString record) {
-      this.record = record;
+    volatile SignatureRequest request;
+
+    SignatureSet(SignatureRequest request) {
+      this.request = request;
+      record = request.getRecord();
+    }
+
+    private boolean isValid(ReplicaSignature signature, Roster roster) {
+      return request.getIsEndorsement()
+          ? Certificates.isValidEndorsement(signature, Hashes.compute(record), roster)
+          : VersionSignatures.isValid(signature, record, roster);
     }
 
     synchronized boolean hasSignatureOf(String replicaId) {
@@ -213,7 +252,7 @@ public final class SignatureCollector implements AutoCloseable {
 
     synchronized void addSignature(ReplicaSignature signature, Roster roster) {
       applyRoster(roster);
-      if (!VersionSignatures.isValid(signature, record, roster)) {
+      if (!isValid(signature, roster)) {
         throw new RefusedException(
             Reason.INVALID_SIGNATURE, "its key is not that of roster " + roster.getVersion());
       }
@@ -223,8 +262,7 @@ public final class SignatureCollector implements AutoCloseable {
     synchronized void addCommittedSignatures(List<ReplicaSignature> signatures, Roster roster) {
       applyRoster(roster);
       for (ReplicaSignature signature : signatures) {
-        if (!hasSignatureOf(signature.getReplicaId())
-            && VersionSignatures.isValid(signature, record, roster)) {
+        if (!hasSignatureOf(signature.getReplicaId()) && isValid(signature, roster)) {
           signaturesByReplica.put(signature.getReplicaId(), signature);
         }
       }
@@ -242,9 +280,7 @@ public final class SignatureCollector implements AutoCloseable {
     private void applyRoster(Roster roster) {
       if (roster.getVersion() != rosterVersion) {
         rosterVersion = roster.getVersion();
-        signaturesByReplica
-            .values()
-            .removeIf(signature -> !VersionSignatures.isValid(signature, record, roster));
+        signaturesByReplica.values().removeIf(signature -> !isValid(signature, roster));
       }
     }
   }

@@ -4,21 +4,20 @@ import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
-import org.nareva.aggregator.recovery.ChainHeads;
 import org.nareva.aggregator.state.RecordChains;
-import org.nareva.aggregator.state.WitnessPolicy;
+import org.nareva.aggregator.state.StoredFiles;
 import org.nareva.aggregator.v1.GroupState;
-import org.nareva.aggregator.v1.RecoveryState;
-import org.nareva.aggregator.versions.RollbackGuard;
 import org.nareva.aggregator.versions.VersionDeriver;
+import org.nareva.client.Blobs;
 import org.nareva.config.Roster;
+import org.nareva.documents.Certificates;
+import org.nareva.documents.Certificates.Stage;
 import org.nareva.documents.VersionSignatures;
 import org.nareva.documents.Versions;
 import org.nareva.protocol.Hashes;
@@ -26,15 +25,15 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.ChainHead;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaSignature;
+import org.nareva.protocol.v1.SignatureRequest;
 import org.nareva.protocol.v1.Version;
 
 /**
- * Makes this national replica's signatures. It signs only a record that it has applied, so a
- * failover cannot yield two signed versions with one number. Thread-safe.
+ * Makes this national replica's two signatures on a record. Thread-safe.
  *
- * <p>A signature also asserts that every earlier record of format 2 is valid. A majority's
- * signatures on one record therefore let a replica sign all earlier ones without their summaries or
- * files.
+ * <p>An <em>endorsement</em> tells the key holders that the record and all earlier ones of format 2
+ * are valid. The signature that readers verify follows only once 5 holders store the record's
+ * certificate, so no leader can get it for two records of one number.
  */
 public final class VersionSigner {
   /** A peer's request can overtake the leader's announcement of the commit. */
@@ -43,40 +42,43 @@ public final class VersionSigner {
   private final LocalReplica replica;
   private final RecordValidator validator;
   private final VersionDeriver deriver;
-  private final RollbackGuard rollbackGuard;
   private final Set<ByteString> refusedHashes = ConcurrentHashMap.newKeySet();
   private final Set<ByteString> validatedHashes = ConcurrentHashMap.newKeySet();
 
-  /** All replicas ask for a new record at once, and it is validated once. */
+  /** A repeated request waits for the first, so that a record is validated once. */
   private final Striped<Lock> validationLocks = Striped.lock(64);
 
-  private final ResultCache<ChainHead, Roster> verifiedHeads = new ResultCache<>(2);
+  private final ResultCache<ChainHead, Version> verifiedHeads = new ResultCache<>(2);
 
   public VersionSigner(LocalReplica replica, VersionDeriver deriver) {
     this.deriver = deriver;
     this.replica = replica;
-    rollbackGuard = new RollbackGuard(replica.getPayloads());
     validator = RecordValidator.create(replica);
   }
 
-  public ReplicaSignature signRecord(ByteString record) throws IOException, InterruptedException {
-    Version version = Versions.parse(record);
-    if (!WitnessPolicy.isWitnessed(replica.getState(), version.getNumber())) {
-      // A restored group may have committed another record than the one that was served.
-      replica.confirmation.awaitConfirmed();
-    }
-    GroupState state = awaitApplied(record, version.getNumber());
+  public ReplicaSignature signRecord(SignatureRequest request)
+      throws IOException, InterruptedException {
+    ByteString record = request.getRecord();
+    long number = Versions.parse(record).getNumber();
+    GroupState state = awaitApplied(record, number);
     long signedCount = countSignedRecords(state);
-    // No record of format 1 can be added, so an invalid one must not block its successors.
-    for (long number = signedCount; number <= version.getNumber(); number++) {
-      ByteString unsigned = state.getVersions((int) number);
-      if (number < state.getRecovery().getRecoveredCount()) {
-        throw new RefusedException(
-            Reason.INVALID_SIGNATURE, "no signed record follows recovered version " + number);
+    if (request.getIsEndorsement()) {
+      // No record of format 1 can be added, so an invalid one must not block its successors.
+      for (long each = signedCount; each <= number; each++) {
+        ByteString unsigned = state.getVersions((int) each);
+        if (each == number || Versions.parse(unsigned).getFormatVersion() != 1) {
+          validateOnce(state, unsigned);
+        }
       }
-      if (number == version.getNumber() || Versions.parse(unsigned).getFormatVersion() != 1) {
-        validateOnce(state, unsigned);
-      }
+      return Certificates.signEndorsement(replica.config.getIdentity(), record);
+    }
+    if (number >= signedCount
+        && !(request.hasProof()
+            && Certificates.verify(request.getProof(), Stage.STORED, replica.getRoster())
+                .getRecordHash()
+                .equals(Hashes.compute(record)))) {
+      throw new RefusedException(
+          Reason.BUSY, "version " + number + " is not known to be stored by 5 key holders");
     }
     return VersionSignatures.sign(replica.config.getIdentity(), record);
   }
@@ -93,7 +95,7 @@ public final class VersionSigner {
         if (version.hasManifest() && version.getFormatVersion() != 1) {
           deriver.verifyVersion(state, version);
         }
-        rollbackGuard.admitRecord(state, version);
+        requireLoss(state, version);
         validatedHashes.add(hash);
       }
     } catch (RefusedException e) {
@@ -106,22 +108,35 @@ public final class VersionSigner {
     }
   }
 
-  /**
-   * Returns the length of the longest prefix whose last record a majority is known to have signed.
-   */
-  private long countSignedRecords(GroupState state) throws IOException {
-    RecoveryState recovery = state.getRecovery();
-    long signedCount = 0;
-    for (ChainHead head : List.of(recovery.getWitnessed().getHead(), recovery.getRecoveredHead())) {
-      ByteString record = head.getVersion().getRecord();
-      if (!record.isEmpty()
-          && Versions.parse(record).getNumber() >= signedCount
-          && RecordChains.containsRecord(state.getVersionsList(), record)) {
-        var _ = verifiedHeads.getOrCompute(head, () -> ChainHeads.verifyStoredHead(replica, head));
-        signedCount = Versions.parse(record).getNumber() + 1;
-      }
+  /** Refuses the consequence of a leader's false claim that files are lost. */
+  private void requireLoss(GroupState state, Version version) {
+    int firstSkipped = (int) version.getRepublishedVersion() + 1;
+    if (version.getOrigin() == Version.Origin.RESTORED
+        && firstSkipped < version.getNumber()
+        && StoredFiles.listVersionFiles(state, firstSkipped).stream()
+            .map(Blobs::toId)
+            .allMatch(replica.getPayloads()::contains)) {
+      throw new RefusedException(
+          Reason.INTEGRITY_FAILURE, "this replica has the files of lost version " + firstSkipped);
     }
-    return signedCount;
+  }
+
+  /** Returns the length of the prefix whose last record a majority has signed for readers. */
+  private long countSignedRecords(GroupState state) throws IOException {
+    ChainHead head = state.getRecovery().getServed().getHead();
+    ByteString record = head.getVersion().getRecord();
+    return !record.isEmpty() && RecordChains.containsRecord(state.getVersionsList(), record)
+        ? verifiedHeads.getOrCompute(head, () -> verifyHead(head)).getNumber() + 1
+        : 0;
+  }
+
+  private Version verifyHead(ChainHead head) throws IOException {
+    Roster roster = validator.readRoster(head.getRoster());
+    if (roster.getVersion() != head.getVersion().getRosterVersion()) {
+      throw new RefusedException(
+          Reason.MALFORMED, "the head's roster_version is not " + roster.getVersion());
+    }
+    return VersionSignatures.verify(head.getVersion(), roster);
   }
 
   private GroupState awaitApplied(ByteString record, long number) throws InterruptedException {

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.state;
 
+import com.google.protobuf.ByteString;
 import java.util.Set;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.WastedRounds;
@@ -41,11 +42,17 @@ public sealed interface Action {
   /** Asks the national tier for these sites' headers, and commits a loss if it lacks one too. */
   record CheckReceipts(long round, Set<String> siteIds) implements Regional {}
 
-  /** Recovers what the regions know and the group does not, then confirms the term. */
-  record Recover(long term) implements National {}
+  /** Claims an epoch and recovers, then keeps the key holders' checkpoint current. */
+  record Certify(long term) implements National {}
 
-  /** Keeps sending the version chain to one region. */
-  record UpdateWitness(String regionId) implements National {}
+  /** Collects a majority's endorsements of a record, and has a region copy its files. */
+  record PrepareVersion(ByteString record, long rosterVersion) implements National {}
+
+  /** Keeps looking for key holders that are empty, or have granted a later epoch. */
+  record CheckHolders() implements National {}
+
+  /** Keeps sending the served records to one region. */
+  record UpdateRegion(String regionId) implements National {}
 
   /** Saves version 0. */
   record Initialize() implements National {}

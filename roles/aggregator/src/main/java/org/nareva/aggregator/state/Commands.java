@@ -6,12 +6,12 @@ import java.util.List;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.ChildAnswer;
 import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.CopyCommand;
 import org.nareva.aggregator.v1.GrantAssignment;
 import org.nareva.aggregator.v1.Marker;
 import org.nareva.aggregator.v1.Open;
 import org.nareva.aggregator.v1.RecoveryCommand;
 import org.nareva.aggregator.v1.Round;
-import org.nareva.aggregator.v1.WitnessCommand;
 import org.nareva.config.Roster;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
@@ -95,8 +95,8 @@ public final class Commands {
     return forRound(0).setRecovery(command).build();
   }
 
-  public static Command createWitness(WitnessCommand.Builder command) {
-    return forRound(0).setWitness(command).build();
+  public static Command createCopy(CopyCommand.Builder command) {
+    return forRound(0).setCopy(command).build();
   }
 
   /** Opens a national round for every region of {@code roster}. */

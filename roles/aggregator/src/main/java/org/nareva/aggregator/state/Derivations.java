@@ -15,9 +15,9 @@ import org.nareva.protocol.v1.Version;
 /**
  * The state from which each national replica derives and verifies a round's version.
  *
- * <p>A version is <em>pending</em> until it is witnessed, and the group keeps its summaries that
- * long. By then a majority has signed it and fsynced its <em>input</em> files. Its <em>derived</em>
- * files follow from those and the previous version.
+ * <p>A version is <em>pending</em> until it is served, and the group keeps its summaries that long.
+ * By then a majority has signed it and fsynced its <em>input</em> files. Its <em>derived</em> files
+ * follow from those and the previous version.
  */
 public final class Derivations {
   private Derivations() {}

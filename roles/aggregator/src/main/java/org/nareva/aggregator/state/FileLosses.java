@@ -26,7 +26,7 @@ public final class FileLosses {
         .distinct()
         .sorted()
         .forEachOrdered(loss::addRecentVersions);
-    int servedCount = (int) WitnessPolicy.getServedCount(Tier.NATIONAL, state);
+    int servedCount = (int) ServedVersions.getCount(Tier.NATIONAL, state);
     RecordChains.findApproval(state.getVersionsList().subList(0, servedCount))
         .map(record -> state.getVersions((int) Rounds.parseVersion(record).getApprovedVersion()))
         .map(Rounds::parseVersion)

@@ -7,26 +7,32 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.nareva.aggregator.v1.WitnessState;
+import org.nareva.aggregator.v1.CopyState;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Version;
 
-/** Decides which versions' files a region keeps for a restore of the national group. */
+/**
+ * Decides which files a region keeps for a restore of the national group. It never deletes one from
+ * which a version is replayed, even a replaced one, so no last copy is lost to a limit.
+ */
 public final class FileRetention {
   /** The regions take turns, so the national tier sends each version only this many times. */
   public static final int COPY_COUNT = 2;
 
-  /** Two days at the default period, so that one daily backup may fail. */
-  static final int MAX_VERSION_COUNT = 144;
-
-  /** Holds that many versions of the default dimension. */
-  private static final long MAX_REPLAY_SIZE = 2L << 30;
-
+  /** Bounds the derived files of recent versions, which only shorten a restore or a read. */
   private static final long MAX_MODEL_SIZE = 512L << 20;
 
   /**
-   * The files of one version. With {@code modelFiles}, it survives the loss of earlier versions.
+   * A region's share of the served versions' files.
+   *
+   * @param requiredFiles the approved model's, then the replay files of its versions, newest first
+   * @param newestModelFiles the derived files of its newest version, for a gap between rounds
+   * @param removableFiles stored derived files of older versions
    */
-  public record Selection(List<BlobRef> replayFiles, List<BlobRef> modelFiles) {}
+  public record Selection(
+      List<List<BlobRef>> requiredFiles,
+      List<BlobRef> newestModelFiles,
+      Set<BlobRef> removableFiles) {}
 
   private FileRetention() {}
 
@@ -37,69 +43,45 @@ public final class FileRetention {
     return orderedIds;
   }
 
-  /**
-   * Returns the files of each of the newest versions that are assigned to {@code regionId}, or that
-   * it has copied for another region, newest first. One version is kept whatever its size. Derived
-   * model files are included only for the newest one, or if they are among {@code storedFiles}.
-   * They never displace replay files.
-   */
-  public static List<Selection> selectVersions(
-      List<ByteString> records, List<String> regionIds, String regionId, Set<BlobRef> storedFiles) {
-    List<Selection> versions = new ArrayList<>();
-    long replaySize = 0;
-    long modelSize = 0;
-    for (int number = records.size() - 1;
-        number >= 0 && versions.size() < MAX_VERSION_COUNT;
-        number--) {
-      List<BlobRef> replayFiles = StoredFiles.listReplayFiles(records.get(number));
-      if (orderRegions(regionIds, number).indexOf(regionId) >= COPY_COUNT
-          && !storedFiles.containsAll(replayFiles)) {
-        continue;
-      }
-      boolean isNewest = versions.isEmpty();
-      replaySize += sumSizes(replayFiles);
-      if (replaySize > MAX_REPLAY_SIZE && !isNewest) {
-        break;
-      }
-      List<BlobRef> modelFiles =
-          Derivations.getDerivedModelFiles(Rounds.parseVersion(records.get(number))).stream()
-              .filter(
-                  file -> (isNewest || storedFiles.contains(file)) && !replayFiles.contains(file))
-              .distinct()
-              .toList();
-      modelSize += sumSizes(modelFiles);
-      versions.add(
-          new Selection(
-              replayFiles, modelSize <= MAX_MODEL_SIZE || isNewest ? modelFiles : List.of()));
-    }
-    return versions;
-  }
-
-  /**
-   * Returns the stored files that are not in {@code versions}, of no version that waits to be
-   * served, and of none that the national tier has lost.
-   */
-  public static Set<BlobRef> selectRemovableFiles(WitnessState witness, List<Selection> versions) {
-    if (!witness.getHead().getIsLatest()) {
-      // A record that has not arrived yet may list a loss.
-      return Set.of();
-    }
-    Set<BlobRef> files = new LinkedHashSet<>(witness.getFilesList());
-    for (Selection version : versions) {
-      version.replayFiles().forEach(files::remove);
-      version.modelFiles().forEach(files::remove);
-    }
+  public static Selection selectFiles(CopyState copies, List<String> regionIds, String regionId) {
+    List<ByteString> records = copies.getRecordsList().subList(0, (int) copies.getServedCount());
+    Set<BlobRef> storedFiles = Set.copyOf(copies.getFilesList());
+    List<BlobRef> approvedFiles =
+        RecordChains.findApproval(records)
+            .map(record -> records.get((int) Rounds.parseVersion(record).getApprovedVersion()))
+            .map(Rounds::parseVersion)
+            .map(
+                version -> Derivations.getOutputFiles(version.toBuilder().clearAggregate().build()))
+            .orElse(List.of());
+    List<List<BlobRef>> requiredFiles = new ArrayList<>(List.of(approvedFiles));
+    List<BlobRef> newestModelFiles = List.of();
+    Set<BlobRef> retainedFiles = new HashSet<>(approvedFiles);
+    Set<BlobRef> removableFiles = new LinkedHashSet<>();
     Set<Long> lostNumbers = new HashSet<>();
-    for (int number = witness.getRecordsCount() - 1; number >= 0 && !files.isEmpty(); number--) {
-      lostNumbers.addAll(Rounds.parseVersion(witness.getRecords(number)).getLostVersionsList());
-      if (number >= witness.getWitnessedCount() || lostNumbers.contains((long) number)) {
-        RecordChains.getFiles(witness.getRecords(number)).forEach(files::remove);
+    long modelSize = 0;
+    for (int number = records.size() - 1; number >= 0; number--) {
+      Version version = Rounds.parseVersion(records.get(number));
+      lostNumbers.addAll(version.getLostVersionsList());
+      List<BlobRef> replayFiles = StoredFiles.listReplayFiles(records.get(number));
+      List<BlobRef> modelFiles = Derivations.getDerivedModelFiles(version);
+      if (orderRegions(regionIds, number).indexOf(regionId) < COPY_COUNT) {
+        newestModelFiles = requiredFiles.size() == 1 ? modelFiles : newestModelFiles;
+        requiredFiles.add(replayFiles);
       }
+      retainedFiles.addAll(replayFiles);
+      List<BlobRef> storedModelFiles =
+          modelFiles.stream().distinct().filter(storedFiles::contains).toList();
+      boolean isFirstModel = modelSize == 0;
+      modelSize += storedModelFiles.stream().mapToLong(BlobRef::getSize).sum();
+      // A version next to a lost one cannot be replayed.
+      boolean isRetained =
+          isFirstModel
+              || modelSize <= MAX_MODEL_SIZE
+              || lostNumbers.contains((long) number)
+              || lostNumbers.contains(number - 1L);
+      (isRetained ? retainedFiles : removableFiles).addAll(storedModelFiles);
     }
-    return files;
-  }
-
-  private static long sumSizes(List<BlobRef> files) {
-    return files.stream().mapToLong(BlobRef::getSize).sum();
+    removableFiles.removeAll(retainedFiles);
+    return new Selection(requiredFiles, newestModelFiles, removableFiles);
   }
 }

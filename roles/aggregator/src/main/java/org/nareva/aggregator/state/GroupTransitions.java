@@ -88,7 +88,7 @@ public final class GroupTransitions {
       case PUBLISH_MODEL -> OperatorTransitions.publishModel(state, command.getPublishModel());
       case ADD_ROSTER -> Rosters.addRoster(state, command.getAddRoster());
       case RECOVERY -> RecoveryTransitions.apply(state, command.getRecovery());
-      case WITNESS -> WitnessTransitions.apply(state, command.getWitness());
+      case COPY -> CopyTransitions.apply(state, command.getCopy());
       case KIND_NOT_SET -> throw new IllegalStateException("command has an unknown kind");
     };
   }

@@ -1,6 +1,5 @@
 package org.nareva.aggregator.state;
 
-import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -37,14 +36,14 @@ public final class NationalPolicy {
    * What the leader knows beyond the replicated state.
    *
    * @param keyReport null unless the key holders have just been asked about {@link #getKeyRound}
-   * @param reachesWitnesses whether enough regions to store a version have just answered a call
+   * @param reachesRegion whether a region that could store a version has just answered a call
    * @param openedAtNanos when this replica applied the round's opening
    * @param inPhaseSinceNanos since when this leader has held a quorum in the round's current phase
    */
   public record Inputs(
       Roster roster,
       PaidRounds.@Nullable KeyReport keyReport,
-      boolean reachesWitnesses,
+      boolean reachesRegion,
       Liveness liveness,
       long openedAtNanos,
       long inPhaseSinceNanos,
@@ -66,7 +65,7 @@ public final class NationalPolicy {
 
     private Inputs replaceLiveness(Liveness regions) {
       return new Inputs(
-          roster, keyReport, reachesWitnesses, regions, openedAtNanos, inPhaseSinceNanos, clock);
+          roster, keyReport, reachesRegion, regions, openedAtNanos, inPhaseSinceNanos, clock);
     }
 
     Schedule getSchedule() {
@@ -307,16 +306,13 @@ public final class NationalPolicy {
               "%d key holders answered; %d are required"
                   .formatted(report.keys().size(), Roster.KEY_THRESHOLD)));
     }
-    return (report == null || inputs.reachesWitnesses())
-            && WitnessQuorum.create(state, inputs.roster())
-                .isWriteQuorum(
-                    Maps.filterValues(
-                            inputs.liveness().reports(), region -> !region.getHasBlockedDisk())
-                        .keySet())
+    return (report == null || inputs.reachesRegion())
+            && inputs.liveness().reports().values().stream()
+                .anyMatch(region -> !region.getHasBlockedDisk())
         ? Optional.empty()
         : Optional.of(
             RefusedException.createRefusal(
-                Reason.TOO_FEW_REGIONS, "too few regions are connected to store a version"));
+                Reason.TOO_FEW_REGIONS, "no region is connected that can store a version"));
   }
 
   private static Command refuseCheckIn(Round round, int checkedIn, int floor, Inputs inputs) {

@@ -26,13 +26,10 @@ public final class PaidRounds {
 
   private PaidRounds() {}
 
-  /**
-   * Returns whether the latest version is signed under the active roster, on a national majority,
-   * and witnessed.
-   */
+  /** Returns whether the latest version is signed under the active roster, and served. */
   public static boolean isBaseVersionServed(GroupState state) {
-    return WitnessPolicy.isWitnessed(state, state.getVersionsCount() - 1L)
-        && state.getRecovery().getWitnessed().getRosterVersion()
+    return ServedVersions.isServed(state, state.getVersionsCount() - 1L)
+        && state.getRecovery().getServed().getRosterVersion()
             >= Rosters.getActive(state).getVersion();
   }
 
@@ -54,8 +51,7 @@ public final class PaidRounds {
   static GroupState updateCount(GroupState before, GroupState after, Command command) {
     int count = after.getUnservedPaidRounds();
     Round round = after.getRound();
-    if (after.getRecovery().getWitnessed().getCount()
-        > before.getRecovery().getWitnessed().getCount()) {
+    if (after.getRecovery().getServed().getCount() > before.getRecovery().getServed().getCount()) {
       count = 0;
     } else if (Rounds.isInProgress(before.getRound())
         && round.hasRefusal()

@@ -2,6 +2,7 @@ package org.nareva.aggregator.state;
 
 import com.google.protobuf.ByteString;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.nareva.aggregator.v1.FinishRecovery;
@@ -9,24 +10,36 @@ import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.RecoveryCommand;
 import org.nareva.aggregator.v1.RecoveryState;
 import org.nareva.aggregator.v1.RestoreRecords;
-import org.nareva.aggregator.v1.WitnessedPrefix;
+import org.nareva.aggregator.v1.ServedPrefix;
 import org.nareva.documents.Versions;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.ChainHead;
 import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.protocol.v1.Controls;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.Version;
 
-/** The national transitions that mark versions as witnessed, and that recover forgotten ones. */
+/** The national transitions that mark versions as served, and that recover forgotten ones. */
 public final class RecoveryTransitions {
+  private static final Comparator<Controls> CONTROL_ORDER =
+      Comparator.comparingLong(Controls::getEpoch).thenComparingLong(Controls::getRevision);
+
   private RecoveryTransitions() {}
 
   static GroupState apply(GroupState state, RecoveryCommand command) {
     return switch (command.getKindCase()) {
-      case SET_WITNESSED -> setWitnessed(state, command.getSetWitnessed());
+      case SET_SERVED -> setServed(state, command.getSetServed());
       case RESTORE_RECORDS -> restoreRecords(state, command.getRestoreRecords());
+      case SET_CERTIFIED_COUNT ->
+          setRecovery(
+              state,
+              state.getRecovery().toBuilder()
+                  .setCertifiedCount(
+                      Math.min(command.getSetCertifiedCount(), state.getVersionsCount())));
       case RESTORE_FILES -> restoreFiles(state, command.getRestoreFiles());
       case LOSE_FILES -> StoredFiles.loseFiles(state, command.getLoseFiles());
+      case SKIP_THROUGH_ROUND -> skipForgottenRounds(state, command.getSkipThroughRound());
       case FINISH -> finishRecovery(state, command.getFinish());
       case KIND_NOT_SET -> throw new IllegalStateException("recovery command has an unknown kind");
     };
@@ -35,12 +48,14 @@ public final class RecoveryTransitions {
   /** Returns {@code after}, with a higher control revision if the pause or the bars changed. */
   static GroupState updateControlRevision(GroupState before, GroupState after) {
     RecoveryState recovery = after.getRecovery();
-    return recovery.getGeneration() == 0
-            || (before.getPauseCause().equals(after.getPauseCause())
-                && before.getBarredSitesList().equals(after.getBarredSitesList()))
+    return before.getPauseCause().equals(after.getPauseCause())
+            && before.getBarredSitesList().equals(after.getBarredSitesList())
         ? after
         : setRecovery(
-            after, recovery.toBuilder().setControlRevision(recovery.getControlRevision() + 1));
+            after,
+            recovery.toBuilder()
+                .setControlEpoch(recovery.getEpoch())
+                .setControlRevision(recovery.getControlRevision() + 1));
   }
 
   /** Returns whether the group stores the files of version {@code number}, which it has saved. */
@@ -48,27 +63,27 @@ public final class RecoveryTransitions {
     return Collections.binarySearch(state.getRecovery().getMissingVersionsList(), number) < 0;
   }
 
-  private static GroupState setWitnessed(GroupState state, WitnessedPrefix prefix) {
+  private static GroupState setServed(GroupState state, ServedPrefix prefix) {
     RecoveryState recovery = state.getRecovery();
     requireCurrent(
         !recovery.getInProgress()
-            && prefix.getGeneration() == recovery.getGeneration()
-            && prefix.getCount() >= recovery.getWitnessed().getCount()
+            && prefix.getEpoch() == recovery.getEpoch()
+            && prefix.getCount() >= recovery.getServed().getCount()
             && prefix.getCount() <= state.getVersionsCount()
-            && prefix.getRosterVersion() >= recovery.getWitnessed().getRosterVersion(),
-        "the witnessed prefix is outdated");
+            && prefix.getRosterVersion() >= recovery.getServed().getRosterVersion(),
+        "the served prefix is outdated");
     // An older roster may list revoked keys.
     requireCurrent(
         !prefix.hasHead() || Rosters.isActiveOrNewer(state, prefix.getHead().getRoster()),
         "the head is signed under an outdated roster");
     return setRecovery(
         Derivations.retainPending(state, prefix.getCount(), state.getVersionsCount()),
-        recovery.toBuilder().setWitnessed(prefix));
+        recovery.toBuilder().setServed(prefix));
   }
 
   /**
    * A backup can hold a log entry that its group later discarded. The restored group commits it, so
-   * an unwitnessed record may differ from the one that was served under its number.
+   * an unserved record may differ from the one that was served under its number.
    */
   private static GroupState restoreRecords(GroupState state, RestoreRecords restore) {
     List<ByteString> chain = state.getVersionsList();
@@ -76,53 +91,49 @@ public final class RecoveryTransitions {
         restore.getRecordsList().stream()
             .dropWhile(record -> RecordChains.containsRecord(chain, record))
             .toList();
+    GroupState next = records.isEmpty() ? state : replaceRecords(state, records);
+    return restore.hasHead() ? serveRegionalHead(next, restore.getHead()) : next;
+  }
+
+  private static GroupState replaceRecords(GroupState state, List<ByteString> records) {
     RecoveryState recovery = state.getRecovery();
-    // Replicas sign the records below this head unverified, and an older roster may list revoked
-    // keys.
-    requireCurrent(
-        !restore.hasHead()
-            || restore.getHead().getVersion().getRosterVersion()
-                >= recovery.getWitnessed().getRosterVersion(),
-        "the recovered head is signed under an outdated roster");
-    if (records.isEmpty()) {
-      ByteString headRecord = restore.getHead().getVersion().getRecord();
-      long headNumber = Versions.parse(headRecord).getNumber();
-      if (RecordChains.containsRecord(chain, headRecord)
-          && StoredFiles.isDiscardable(state, headNumber)) {
-        // A backup may lack the summaries, without which no replica would sign its last records.
-        return setRecovery(
-            state,
-            recovery.toBuilder()
-                .setRecoveredHead(restore.getHead())
-                .setRecoveredCount(headNumber + 1));
-      }
-      // An interrupted recovery may have stored a head whose record it did not add.
-      return recovery.getInProgress()
-          ? setRecovery(state, recovery.toBuilder().setRecoveredHead(restore.getHead()))
-          : state;
-    }
     long firstNumber = Rounds.parseVersion(records.getFirst()).getNumber();
+    long count = firstNumber + records.size();
     requireCurrent(
-        firstNumber >= recovery.getWitnessed().getCount()
-            && RecordChains.isAttached(chain, records),
-        "the recovered records do not continue the witnessed ones");
+        firstNumber >= recovery.getServed().getCount()
+            && RecordChains.isAttached(state.getVersionsList(), records),
+        "the recovered records conflict with those that this group has served");
     return Derivations.retainPending(state, 0, firstNumber).toBuilder()
         .clearVersions()
-        .addAllVersions(chain.subList(0, (int) firstNumber))
+        .addAllVersions(state.getVersionsList().subList(0, (int) firstNumber))
         .addAllVersions(records)
         .setRecovery(
             recovery.toBuilder()
                 .setInProgress(true)
-                .setRecoveredCount(firstNumber + records.size())
-                .setRecoveredHead(restore.getHead())
+                .setRecoveredCount(count)
+                .setCertifiedCount(Math.min(firstNumber, recovery.getCertifiedCount()))
                 .clearMissingVersions()
                 .addAllMissingVersions(
                     recovery.getMissingVersionsList().stream()
                         .filter(number -> number < firstNumber)
                         .toList())
-                .addAllMissingVersions(
-                    LongStream.range(firstNumber, firstNumber + records.size()).boxed().toList()))
+                .addAllMissingVersions(LongStream.range(firstNumber, count).boxed().toList()))
         .build();
+  }
+
+  /** Before format 5, a record that a region stored may have been served. */
+  private static GroupState serveRegionalHead(GroupState state, ChainHead head) {
+    ServedPrefix served = state.getRecovery().getServed();
+    long count = Versions.parse(head.getVersion().getRecord()).getNumber() + 1;
+    requireCurrent(
+        count >= served.getCount()
+            && RecordChains.containsRecord(state.getVersionsList(), head.getVersion().getRecord())
+            && Rosters.isActiveOrNewer(state, head.getRoster()),
+        "the region's record is outdated");
+    return setRecovery(
+        Derivations.retainPending(state, count, state.getVersionsCount()),
+        state.getRecovery().toBuilder()
+            .setServed(served.toBuilder().setCount(count).setHead(head)));
   }
 
   private static GroupState restoreFiles(GroupState state, long number) {
@@ -136,15 +147,14 @@ public final class RecoveryTransitions {
 
   private static GroupState finishRecovery(GroupState state, FinishRecovery finish) {
     requireCurrent(
-        finish.getGeneration() > state.getRecovery().getGeneration(), "the recovery is outdated");
-    GroupState skipped = skipForgottenRounds(state, finish.getUsedRound());
-    GroupState.Builder next =
-        (finish.getResumesTraining()
-                ? OperatorTransitions.applyControl(
-                    skipped, ControlRequest.newBuilder().setSetPaused(false).build())
-                : skipped)
-            .toBuilder();
-    next.getRecoveryBuilder().setGeneration(finish.getGeneration()).setInProgress(false);
+        finish.getTerm() != state.getRecovery().getTerm()
+            || finish.getEpoch() != state.getRecovery().getEpoch(),
+        "the recovery has finished");
+    GroupState skipped =
+        finish.getUsedRound() > 0
+            ? skipForgottenRounds(state, finish.getUsedRound())
+            : finish.getIsInterrupted() ? SpendTransitions.recordInterruption(state) : state;
+    GroupState.Builder next = adoptControls(skipped, finish.getControls()).toBuilder();
     if (!finish.getRestoredVersion().isEmpty()) {
       // No operator signs this record, so it must not discard a model that the group has.
       Version version = Versions.parse(finish.getRestoredVersion());
@@ -156,20 +166,42 @@ public final class RecoveryTransitions {
           "the restored version does not follow from the recovered ones");
       next.addVersions(finish.getRestoredVersion());
     }
-    next.getRecoveryBuilder().setAdoptedCount(next.getVersionsCount());
+    if (state.getRecovery().getInProgress()) {
+      next.getRecoveryBuilder().setAdoptedCount(next.getVersionsCount());
+    }
     if (next.getPauseCause().isEmpty()) {
       next.setPauseCause(finish.getPauseCause());
     }
-    finish.getBarredSitesList().stream()
-        .filter(siteId -> !state.getBarredSitesList().contains(siteId))
-        .forEach(next::addBarredSites);
+    next.getRecoveryBuilder()
+        .setEpoch(finish.getEpoch())
+        .setTerm(finish.getTerm())
+        .setInProgress(false);
     return next.build();
   }
 
+  private static GroupState adoptControls(GroupState state, Controls controls) {
+    if (CONTROL_ORDER.compare(controls, CheckpointPolicy.getControls(state)) <= 0) {
+      return state;
+    }
+    GroupState.Builder next =
+        (controls.getPauseCause().isEmpty() && !state.getPauseCause().isEmpty()
+                ? OperatorTransitions.applyControl(
+                    state, ControlRequest.newBuilder().setSetPaused(false).build())
+                : state)
+            .toBuilder()
+                .setPauseCause(controls.getPauseCause())
+                .clearBarredSites()
+                .addAllBarredSites(controls.getBarredSitesList());
+    next.getRecoveryBuilder()
+        .setControlEpoch(controls.getEpoch())
+        .setControlRevision(controls.getRevision());
+    return next.build();
+  }
+
+  /** Ends a round that the rest of the federation has moved past, and raises the next number. */
   private static GroupState skipForgottenRounds(GroupState state, long usedRound) {
-    long ownRound = OpeningPolicy.getPreviousRound(state);
-    if (usedRound == 0 || usedRound < ownRound) {
-      return SpendTransitions.recordInterruption(state);
+    if (usedRound < OpeningPolicy.getPreviousRound(state)) {
+      return state;
     }
     GroupState next =
         SpendTransitions.recordForgottenRounds(
@@ -178,16 +210,11 @@ public final class RecoveryTransitions {
                 SpendTransitions.getFirstUnsealedRound(state.getRound()),
                 state.getSkippedThroughRound() + 1),
             usedRound);
-    return skipRounds(next, usedRound, "the national group was restored from a backup");
-  }
-
-  /** Ends a round that the rest of the federation has moved past, and raises the next number. */
-  static GroupState skipRounds(GroupState state, long usedRound, String detail) {
-    Refusal refusal = RefusedException.createRefusal(Reason.ROUND_CLOSED, detail);
+    Refusal refusal =
+        RefusedException.createRefusal(
+            Reason.ROUND_CLOSED, "the national group was restored from a backup");
     GroupState ended =
-        Rounds.isInProgress(state.getRound())
-            ? GroupTransitions.endRound(state, 0, refusal)
-            : state;
+        Rounds.isInProgress(next.getRound()) ? GroupTransitions.endRound(next, 0, refusal) : next;
     return ended.toBuilder().setSkippedThroughRound(usedRound).build();
   }
 

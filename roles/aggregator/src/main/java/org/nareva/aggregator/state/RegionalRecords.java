@@ -3,9 +3,9 @@ package org.nareva.aggregator.state;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
+import org.nareva.aggregator.v1.CopyState;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.RecordSignatures;
-import org.nareva.aggregator.v1.WitnessState;
 import org.nareva.protocol.v1.SignedVersion;
 
 /** The versions that a region can serve without the national tier. */
@@ -15,28 +15,37 @@ public final class RegionalRecords {
 
   private RegionalRecords() {}
 
-  /** Returns the records that are known to be witnessed, and therefore final. */
+  /** Returns the records that are known to be served, and therefore final. */
   public static List<ByteString> listFinalRecords(GroupState state) {
-    WitnessState witness = state.getWitness();
-    return witness.getRecordsList().subList(0, (int) witness.getWitnessedCount());
+    CopyState copies = state.getCopies();
+    return copies.getRecordsList().subList(0, (int) copies.getServedCount());
   }
 
   /** Returns a final record with the signatures stored for its number. The caller verifies them. */
   public static Optional<SignedVersion> findSignedVersion(GroupState state, long number) {
     List<ByteString> records = listFinalRecords(state);
-    return state.getWitness().getRecentSignaturesList().reversed().stream()
+    return state.getCopies().getRecentSignaturesList().reversed().stream()
         .filter(entry -> entry.getNumber() == number && number < records.size())
         .findFirst()
         .map(entry -> entry.getVersion().toBuilder().setRecord(records.get((int) number)).build());
   }
 
-  static void addSignatures(WitnessState.Builder witness, SignedVersion head) {
-    witness.addRecentSignatures(
+  /** Returns the last record with its signatures, or the default instance if there is none. */
+  public static SignedVersion getHead(CopyState copies) {
+    return copies.getRecordsCount() == 0 || copies.getRecentSignaturesCount() == 0
+        ? SignedVersion.getDefaultInstance()
+        : copies.getRecentSignaturesList().getLast().getVersion().toBuilder()
+            .setRecord(copies.getRecordsList().getLast())
+            .build();
+  }
+
+  public static void addSignatures(CopyState.Builder copies, SignedVersion head) {
+    copies.addRecentSignatures(
         RecordSignatures.newBuilder()
             .setNumber(Rounds.parseVersion(head.getRecord()).getNumber())
             .setVersion(head.toBuilder().clearRecord()));
-    if (witness.getRecentSignaturesCount() > MAX_SIGNED_COUNT) {
-      witness.removeRecentSignatures(0);
+    if (copies.getRecentSignaturesCount() > MAX_SIGNED_COUNT) {
+      copies.removeRecentSignatures(0);
     }
   }
 }

@@ -65,7 +65,7 @@ public final class RoundHistory {
 
   /** Returns when the newest served version was saved, or 0 if that is no longer known. */
   public static long getServedVersionSavedAtMillis(GroupState state) {
-    long servedCount = state.getRecovery().getWitnessed().getCount();
+    long servedCount = state.getRecovery().getServed().getCount();
     // A record has no time, so for a recovered one version_saved_at_millis is that of the recovery.
     boolean isLastSavedHere =
         servedCount == state.getVersionsCount()

@@ -51,16 +51,10 @@ public final class StoredFiles {
 
   /** Returns the rosters, and a region's copies of versions' files. */
   public static List<BlobRef> listOtherFiles(GroupState state) {
-    List<BlobRef> files = new ArrayList<>(state.getWitness().getFilesList());
+    List<BlobRef> files = new ArrayList<>(state.getCopies().getFilesList());
     state.getRostersList().forEach(roster -> files.add(roster.getFile()));
-    listHeadRosters(state).stream().filter(file -> !file.getHash().isEmpty()).forEach(files::add);
-    return files;
-  }
 
-  private static List<BlobRef> listHeadRosters(GroupState state) {
-    return List.of(
-        state.getWitness().getHead().getRoster(),
-        state.getRecovery().getRecoveredHead().getRoster());
+    return files;
   }
 
   /**
@@ -71,8 +65,7 @@ public final class StoredFiles {
     return next.getVersionsCount() >= count
         && (count == 0 || next.getVersions(count - 1).equals(previous.getVersions(count - 1)))
         && previous.getRostersCount() == next.getRostersCount()
-        && listHeadRosters(previous).equals(listHeadRosters(next))
-        && previous.getWitness().getFilesList().equals(next.getWitness().getFilesList())
+        && previous.getCopies().getFilesList().equals(next.getCopies().getFilesList())
         && previous
             .getRecovery()
             .getMissingVersionsList()
@@ -80,11 +73,17 @@ public final class StoredFiles {
   }
 
   /**
-   * Returns whether no region is known to store version {@code number}. Format 1 had no witness.
+   * Returns whether version {@code number} is neither certified nor of format 1, which served each
+   * record at once.
    */
   public static boolean isDiscardable(GroupState state, long number) {
     RecoveryState recovery = state.getRecovery();
-    return number >= Longs.max(1, recovery.getWitnessed().getCount(), recovery.getRecoveredCount())
+    return number
+            >= Longs.max(
+                1,
+                recovery.getServed().getCount(),
+                recovery.getCertifiedCount(),
+                recovery.getRecoveredCount())
         && number < state.getVersionsCount()
         && Rounds.parseVersion(state.getVersions((int) number)).getFormatVersion() > 1;
   }

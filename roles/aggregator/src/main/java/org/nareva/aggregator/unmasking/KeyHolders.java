@@ -179,11 +179,12 @@ public final class KeyHolders implements AutoCloseable {
                         .keySet()));
   }
 
-  /** Returns the last round that each holder knows to have opened. A key precedes its opening. */
-  public List<Long> fetchRounds() throws InterruptedException {
-    return fetchStatuses(this::fetchStatusAfterRenewal, STATUS_LINGER).stream()
-        .map(status -> Math.max(0, status.getRound() - (status.getHasSpec() ? 0 : 1)))
-        .toList();
+  /**
+   * Sends this node's roster to each holder that refuses its renewed keys, and counts those that
+   * answer.
+   */
+  public int renewConnections() throws InterruptedException {
+    return fetchStatuses(this::fetchStatusAfterRenewal, STATUS_LINGER).size();
   }
 
   private List<KeyHolderStatus> fetchStatuses(

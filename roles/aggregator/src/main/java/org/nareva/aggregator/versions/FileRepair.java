@@ -8,14 +8,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.aggregator.copies.RegionClients;
+import org.nareva.aggregator.copies.RegionalCopies;
 import org.nareva.aggregator.group.LocalReplica;
-import org.nareva.aggregator.recovery.RegionClients;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Derivations;
 import org.nareva.aggregator.state.RecoveryTransitions;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.ServedVersions;
 import org.nareva.aggregator.state.StoredFiles;
-import org.nareva.aggregator.state.WitnessPolicy;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.RecoveryCommand;
 import org.nareva.aggregator.v1.Round;
@@ -137,7 +138,7 @@ public final class FileRepair implements AutoCloseable {
         holderIds.addAll(regionalCopies.findPossibleHolders(file));
       }
     }
-    holderIds.removeAll(replica.confirmation.getAcceptedLossIds());
+    holderIds.removeAll(replica.recovery.getWaivedIds());
     return holderIds;
   }
 
@@ -190,10 +191,10 @@ public final class FileRepair implements AutoCloseable {
           backoff.reset();
           continue;
         }
-        // RollbackGuard would refuse to sign the record of a loss that has ended.
+        // No replica would endorse the record of a loss that has ended.
         if (replica.group.isLeader()
             && !state.getRecovery().getInProgress()
-            && WitnessPolicy.isWitnessed(state, state.getVersionsCount() - 1L)) {
+            && ServedVersions.isServed(state, state.getVersionsCount() - 1L)) {
           retryVersions(state.getRecovery().getMissingVersionsList());
         }
       }

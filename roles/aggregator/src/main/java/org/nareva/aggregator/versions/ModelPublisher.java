@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.LocalReplica;
-import org.nareva.aggregator.recovery.Witnesses;
+import org.nareva.aggregator.recovery.Certifier;
 import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.RecoveryTransitions;
 import org.nareva.aggregator.state.Rounds;
@@ -47,15 +47,15 @@ public final class ModelPublisher {
   private static final Duration LEASE = Duration.ofSeconds(5);
 
   private final LocalReplica replica;
-  private final Witnesses witnesses;
+  private final Certifier certifier;
   private final VersionWriter versionWriter;
   private final VersionDeriver deriver;
   private final AtomicInteger runningSaveCount = new AtomicInteger();
   private volatile long leaseEndNanos = System.nanoTime();
 
-  public ModelPublisher(LocalReplica replica, Witnesses witnesses, VersionDeriver deriver) {
+  public ModelPublisher(LocalReplica replica, Certifier certifier, VersionDeriver deriver) {
     this.replica = replica;
-    this.witnesses = witnesses;
+    this.certifier = certifier;
     this.deriver = deriver;
     versionWriter = new VersionWriter(replica);
   }
@@ -98,7 +98,7 @@ public final class ModelPublisher {
       GroupState state = replica.getState();
       if (Rounds.findPublished(state, request.getRequestId()).isEmpty()) {
         Rounds.requireBetweenRounds(state);
-        witnesses.requireAvailable(state);
+        certifier.requireAvailable(state);
         validateApprovedVersion(state, request);
         ByteString previousHash = Hashes.compute(state.getVersionsList().getLast());
         if ((request.hasFile() && file.isEmpty())
@@ -111,7 +111,7 @@ public final class ModelPublisher {
       replica.applied.stateChanged.raise();
       ByteString record =
           Rounds.findPublished(replica.getState(), request.getRequestId()).orElseThrow();
-      if (!witnesses.awaitWitnessed(Rounds.parseVersion(record).getNumber()).equals(record)) {
+      if (!certifier.awaitServed(Rounds.parseVersion(record).getNumber()).equals(record)) {
         throw new RefusedException(Reason.BUSY, "a recovery has replaced the version");
       }
       return PublishReply.newBuilder().setVersion(record).build();

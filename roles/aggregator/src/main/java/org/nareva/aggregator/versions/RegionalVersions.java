@@ -41,7 +41,7 @@ public final class RegionalVersions implements VersionSource {
   private final LocalReplica replica;
   private final GroupClient national;
 
-  /** The region may not know yet that this version is witnessed. */
+  /** The region may not know yet that this version is served. */
   private volatile SignedVersion lastLatest = SignedVersion.getDefaultInstance();
 
   public RegionalVersions(LocalReplica replica, GroupClient national) {
@@ -59,7 +59,7 @@ public final class RegionalVersions implements VersionSource {
 
   @Override
   public VersionChain getChain(ChainRequest request) throws InterruptedException {
-    List<ByteString> records = replica.getState().getWitness().getRecordsList();
+    List<ByteString> records = replica.getState().getCopies().getRecordsList();
     if (request.getLast() >= 0
         && findRecord(request.getLast())
             .filter(last -> RecordChains.containsRecord(records, last))

@@ -33,7 +33,7 @@ class ValidationScoresTest {
     @Override
     public GroupState getState() {
       GroupState.Builder state = GroupState.newBuilder();
-      state.getRecoveryBuilder().getWitnessedBuilder().setCount(2);
+      state.getRecoveryBuilder().getServedBuilder().setCount(2);
       return state
           .addVersions(Version.getDefaultInstance().toByteString())
           .addVersions(Version.newBuilder().setNumber(1).build().toByteString())

@@ -41,6 +41,6 @@ class FileLossesTest {
 
   private void serveVersion(Version.Builder version) {
     state.addVersions(version.setNumber(state.getVersionsCount()).build().toByteString());
-    state.getRecoveryBuilder().getWitnessedBuilder().setCount(state.getVersionsCount());
+    state.getRecoveryBuilder().getServedBuilder().setCount(state.getVersionsCount());
   }
 }

@@ -3,28 +3,32 @@ package org.nareva.aggregator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.nareva.aggregator.v1.WitnessState;
+import org.nareva.aggregator.v1.CopyState;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Version;
 
 class FileRetentionTest {
+  private static final List<String> REGION_IDS = List.of("north", "south", "west");
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 28})
-  void twoRegionsKeepEachVersion(int regionCount) {
-    List<ByteString> records = TestChains.createChain(60, 1000);
+  void twoRegionsKeepEachVersionWhateverItsAgeAndSize(int regionCount) {
+    List<ByteString> records = TestChains.createChain(300, 4000L << 20);
     List<String> regionIds = IntStream.range(0, regionCount).mapToObj(Integer::toString).toList();
 
     List<List<BlobRef>> copies =
         regionIds.stream()
-            .flatMap(id -> FileRetention.selectVersions(records, regionIds, id, Set.of()).stream())
-            .map(FileRetention.Selection::replayFiles)
+            .flatMap(
+                id ->
+                    FileRetention.selectFiles(createCopies(records), regionIds, id)
+                        .requiredFiles()
+                        .stream())
             .toList();
 
     for (ByteString record : records) {
@@ -35,37 +39,59 @@ class FileRetentionTest {
   }
 
   @Test
-  void regionKeepsAVersionThatItCopiedForAnother() {
-    List<ByteString> records = TestChains.createChain(1, 1000);
-    List<String> regionIds = List.of("first", "second", "third");
-    Set<BlobRef> files = Set.copyOf(RecordChains.getFiles(records.getFirst()));
+  void onlyOldDerivedFilesAreRemoved() {
+    List<ByteString> records = createRoundRecords();
+    BlobRef replacedFile = createFile("a replaced history's", 1);
+    CopyState copies = createCopies(records).toBuilder().addFiles(replacedFile).build();
 
-    assertThat(FileRetention.selectVersions(records, regionIds, "third", Set.of())).isEmpty();
-    assertThat(FileRetention.selectVersions(records, regionIds, "third", files)).hasSize(1);
+    assertThat(FileRetention.selectFiles(copies, REGION_IDS, "west").removableFiles())
+        .containsExactly(getWeights(records, 2), getWeights(records, 1), getWeights(records, 0));
   }
 
   @Test
-  void regionKeepsTheFilesOfALostVersion() {
-    List<ByteString> records = TestChains.createChain(2, 1000);
-    WitnessState.Builder witness =
-        WitnessState.newBuilder().addAllRecords(records).setWitnessedCount(2);
-    records.forEach(record -> witness.addAllFiles(RecordChains.getFiles(record)));
-    assertThat(FileRetention.selectRemovableFiles(witness.build(), List.of())).isEmpty();
+  void everyRegionKeepsTheApprovedModel() {
+    List<ByteString> records = new ArrayList<>(createRoundRecords());
+    records.add(
+        Version.newBuilder()
+            .setNumber(records.size())
+            .setApprovedVersion(1)
+            .build()
+            .toByteString());
 
-    witness.addRecords(Version.newBuilder().setNumber(2).addLostVersions(1).build().toByteString());
-    witness.getHeadBuilder().setIsLatest(true);
-    assertThat(FileRetention.selectRemovableFiles(witness.build(), List.of()))
-        .containsExactlyElementsOf(RecordChains.getFiles(records.getFirst()));
+    for (String id : REGION_IDS) {
+      FileRetention.Selection selection =
+          FileRetention.selectFiles(createCopies(records), REGION_IDS, id);
+      assertThat(selection.requiredFiles().getFirst()).containsExactly(getWeights(records, 1));
+      assertThat(selection.removableFiles()).doesNotContain(getWeights(records, 1));
+    }
   }
 
-  @ParameterizedTest
-  @CsvSource({"1, 144", "12, 144", "100, 20", "4000, 1"})
-  void regionKeepsNewestVersionsWithinLimits(long mebibytes, int expectedCount) {
-    List<ByteString> records = TestChains.createChain(200, mebibytes << 20);
+  /** Returns 5 records, of whose weights 2 fit the limit. */
+  private static List<ByteString> createRoundRecords() {
+    return IntStream.range(0, 5)
+        .mapToObj(
+            number ->
+                Version.newBuilder()
+                    .setNumber(number)
+                    .setPackedAggregate(createFile("aggregate " + number, 1))
+                    .setWeights(createFile("weights " + number, 200 << 20))
+                    .build()
+                    .toByteString())
+        .toList();
+  }
 
-    assertThat(FileRetention.selectVersions(records, List.of("north"), "north", Set.of()))
-        .extracting(FileRetention.Selection::replayFiles)
-        .isEqualTo(
-            records.reversed().stream().limit(expectedCount).map(RecordChains::getFiles).toList());
+  private static BlobRef getWeights(List<ByteString> records, int number) {
+    return Rounds.parseVersion(records.get(number)).getWeights();
+  }
+
+  private static BlobRef createFile(String name, long size) {
+    return BlobRef.newBuilder().setHash(ByteString.copyFromUtf8(name)).setSize(size).build();
+  }
+
+  private static CopyState createCopies(List<ByteString> records) {
+    CopyState.Builder copies =
+        CopyState.newBuilder().addAllRecords(records).setServedCount(records.size());
+    records.forEach(record -> copies.addAllFiles(RecordChains.getFiles(record)));
+    return copies.build();
   }
 }

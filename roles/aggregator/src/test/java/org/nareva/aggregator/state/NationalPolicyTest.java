@@ -49,7 +49,7 @@ class NationalPolicyTest {
   private int keyCount = Roster.KEY_HOLDER_COUNT;
   private int lostKeyCount;
   private boolean hasKeyReport = true;
-  private boolean reachesWitnesses = true;
+  private boolean reachesRegion = true;
   private final Map<String, ChildReport> reports = new HashMap<>();
 
   @BeforeAll
@@ -183,7 +183,7 @@ class NationalPolicyTest {
   @Test
   void specNeedsRegionsThatAnswerTheLeadersOwnCalls() {
     openAndReport(true, 10, 10);
-    reachesWitnesses = false;
+    reachesRegion = false;
     assertThat(getProposals(decideActions(DEADLINE.minusNanos(1)))).isEmpty();
     assertProposesRefusal(decideActions(DEADLINE), Reason.TOO_FEW_REGIONS);
   }
@@ -367,7 +367,7 @@ class NationalPolicyTest {
             hasKeyReport
                 ? new PaidRounds.KeyReport(roundKeys.subList(0, keyCount), lostKeyCount)
                 : null,
-            reachesWitnesses,
+            reachesRegion,
             new Liveness(reports, Set.of(), Set.of()),
             -sinceOpening.toNanos(),
             -inPhase.toNanos(),

@@ -91,7 +91,7 @@ class PaidRoundsTest {
     assertThat(OpeningPolicy.findDelayCause(national.state))
         .contains("version 1 is not served yet");
 
-    national.witnessVersions();
+    national.serveVersions();
     assertThat(findPeriodsUntilOpening()).hasValue(1);
   }
 

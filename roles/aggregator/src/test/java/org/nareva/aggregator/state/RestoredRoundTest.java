@@ -20,6 +20,7 @@ import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.CheckIn;
+import org.nareva.protocol.v1.Checkpoint;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.RoundDirective;
@@ -52,7 +53,9 @@ class RestoredRoundTest {
     applyRecovery(national, RecoveryCommand.newBuilder().setRestoreFiles(1));
 
     FinishRecovery finish =
-        RecoveryPlanner.planFinish(national.state, roster, 1, List.of(), List.of());
+        RecoveryPolicy.planFinish(national.state, Checkpoint.getDefaultInstance(), 0, false)
+            .setEpoch(1)
+            .build();
     applyRecovery(national, RecoveryCommand.newBuilder().setFinish(finish));
 
     assertThat(Rounds.getLatestVersion(national.state)).isEqualTo(saved);

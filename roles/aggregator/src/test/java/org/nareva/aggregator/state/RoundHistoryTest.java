@@ -43,7 +43,7 @@ class RoundHistoryTest {
   @Test
   void servedVersionKeepsItsSaveTimeWhileTheNextIsUnserved() {
     var state = group.state.toBuilder().addVersions(ByteString.EMPTY).addVersions(ByteString.EMPTY);
-    state.getRecoveryBuilder().getWitnessedBuilder().setCount(2);
+    state.getRecoveryBuilder().getServedBuilder().setCount(2);
     state
         .getHistoryBuilder()
         .setVersionSavedAtMillis(2000)
@@ -57,7 +57,7 @@ class RoundHistoryTest {
   @Test
   void recoveredVersionNeverHasTheTimeOfTheRecovery() {
     var state = group.state.toBuilder().addVersions(ByteString.EMPTY);
-    state.getRecoveryBuilder().setRecoveredCount(2).getWitnessedBuilder().setCount(2);
+    state.getRecoveryBuilder().setRecoveredCount(2).getServedBuilder().setCount(2);
     state.getHistoryBuilder().setVersionSavedAtMillis(2000);
     assertThat(RoundHistory.getServedVersionSavedAtMillis(state.build())).isZero();
 

@@ -12,7 +12,7 @@ import org.nareva.aggregator.v1.Initialize;
 import org.nareva.aggregator.v1.Open;
 import org.nareva.aggregator.v1.RecoveryCommand;
 import org.nareva.aggregator.v1.Round;
-import org.nareva.aggregator.v1.WitnessedPrefix;
+import org.nareva.aggregator.v1.ServedPrefix;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Header;
@@ -34,14 +34,13 @@ final class TestGroup {
     if (tier == Tier.NATIONAL) {
       ByteString version = Version.newBuilder().setFormatVersion(2).build().toByteString();
       apply(Commands.forRound(0).setInitialize(Initialize.newBuilder().setVersion(version)));
-      witnessVersions();
+      serveVersions();
     }
   }
 
-  void witnessVersions() {
-    var prefix = WitnessedPrefix.newBuilder().setCount(state.getVersionsCount());
-    apply(
-        Commands.createRecovery(RecoveryCommand.newBuilder().setSetWitnessed(prefix)).toBuilder());
+  void serveVersions() {
+    var prefix = ServedPrefix.newBuilder().setCount(state.getVersionsCount());
+    apply(Commands.createRecovery(RecoveryCommand.newBuilder().setSetServed(prefix)).toBuilder());
   }
 
   Round getRound() {

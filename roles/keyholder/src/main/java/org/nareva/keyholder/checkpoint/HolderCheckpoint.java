@@ -89,6 +89,11 @@ public final class HolderCheckpoint implements CheckpointHolder {
     return state.getJoinNonce().isEmpty();
   }
 
+  /** Returns whether this holder is empty only because its keys are new. */
+  public boolean isFirstStart() {
+    return isFirstStart && !isReady();
+  }
+
   /** Precedes the issue of a key, so that a restored national group can skip that round. */
   public void recordKeyRound(long round) {
     if (round > state.getKeyRound()) {
@@ -138,7 +143,7 @@ public final class HolderCheckpoint implements CheckpointHolder {
             .setKeyRound(state.getKeyRound())
             .putAllSectionHashes(Maps.transformValues(values, Hashes::compute))
             .setJoinNonce(state.getJoinNonce())
-            .setIsFirstStart(isFirstStart && !isReady())
+            .setIsFirstStart(isFirstStart())
             .setMayReseed(state.hasReseedOrder())
             .build();
     return HolderReply.newBuilder()

@@ -189,12 +189,10 @@ public record FederationStatus(
         .toList();
   }
 
-  /** Returns whether the national tier serves, and half of the regions can witness a version. */
+  /** Returns whether the national tier serves, and a region can store a version. */
   public boolean canServeNewVersions() {
     long upCount = groups.stream().skip(1).filter(region -> region.leader() != null).count();
-    return getNationalGroup().leader() != null
-        && recoveryProgress == null
-        && 2 * upCount >= groups.size() - 1;
+    return getNationalGroup().leader() != null && recoveryProgress == null && upCount > 0;
   }
 
   public Group getNationalGroup() {

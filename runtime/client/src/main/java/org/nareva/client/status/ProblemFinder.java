@@ -137,8 +137,8 @@ final class ProblemFinder {
         "The national leader gets no answer from",
         "key holder",
         "A round needs %d. Repair the network between them.".formatted(Roster.KEY_THRESHOLD));
-    if (2 * downRegionIds.size() > roster.getRegionIds().size()) {
-      addCause(CRITICAL, "No round can run", "under half of the regions can store a version", "");
+    if (downRegionIds.size() == roster.getRegionIds().size()) {
+      addCause(CRITICAL, "No round can run", "no region can store a version", "");
     }
     addProblem(
         CRITICAL,

@@ -1,4 +1,4 @@
-package org.nareva.aggregator.versions;
+package org.nareva.aggregator.copies;
 
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
@@ -8,12 +8,12 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
@@ -21,15 +21,13 @@ import java.util.function.Supplier;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
-import org.nareva.aggregator.recovery.RosterCopies;
-import org.nareva.aggregator.recovery.Witnesses;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.FileRetention;
 import org.nareva.aggregator.state.FileRetention.Selection;
 import org.nareva.aggregator.state.StoredFiles;
+import org.nareva.aggregator.v1.CopyCommand;
+import org.nareva.aggregator.v1.CopyState;
 import org.nareva.aggregator.v1.FileList;
-import org.nareva.aggregator.v1.WitnessCommand;
-import org.nareva.aggregator.v1.WitnessState;
 import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.client.UnavailableException;
@@ -73,6 +71,9 @@ public final class VersionFileCopier {
   /** A member may have two streams for rounds, and the model's download needs one. */
   private final Lock roundStreamLock = new ReentrantLock();
 
+  /** While a version waits for a copy, no download is throttled. */
+  private final AtomicInteger requestedCopyCount = new AtomicInteger();
+
   private volatile boolean hasUnlistedFile;
 
   public VersionFileCopier(
@@ -90,7 +91,12 @@ public final class VersionFileCopier {
       copies.add(
           Futures.startTask(
               () -> {
-                copyFile(file, /* isRequested= */ true);
+                requestedCopyCount.incrementAndGet();
+                try {
+                  copyFile(file, /* isRequested= */ true);
+                } finally {
+                  requestedCopyCount.decrementAndGet();
+                }
                 return file;
               }));
     }
@@ -113,15 +119,14 @@ public final class VersionFileCopier {
       return;
     }
     try {
-      if (getWitness().getFilesList().contains(file)
+      if (getCopies().getFilesList().contains(file)
           && replica.group.isLeader()
           && replica.getPayloads().findPossibleHolders(id).isEmpty()) {
         removeFiles(Set.of(file));
         hasUnlistedFile = true;
         replica.applied.stateChanged.raise();
       }
-      if (file.equals(replica.getRound().getModel())
-          || file.equals(getWitness().getHead().getRoster())) {
+      if (file.equals(replica.getRound().getModel())) {
         var _ = replica.getPayloads().put(output -> downloadFile(file, output));
       }
     } catch (RefusedException | UnavailableException e) {
@@ -133,7 +138,7 @@ public final class VersionFileCopier {
 
   private void downloadFile(BlobRef file, OutputStream output) throws IOException {
     try {
-      national.download(file, 0, Channels.newChannel(output)::write, Witnesses.CALL_TIMEOUT);
+      national.download(file, 0, Channels.newChannel(output)::write, RegionUpdates.CALL_TIMEOUT);
     } catch (InterruptedException e) {
       throw Futures.restoreInterrupt(e);
     }
@@ -143,35 +148,27 @@ public final class VersionFileCopier {
   public void copyFiles() throws IOException, InterruptedException {
     while (true) {
       hasUnlistedFile = false;
-      WitnessState witness = getWitness();
-      List<Selection> versions = selectVersions(witness);
-      boolean hasVersion = false;
-      for (Selection version : versions) {
-        hasVersion |= tryCopyVersion(version.replayFiles());
-        if (hasNewChain(witness)) {
+      CopyState copies = getCopies();
+      Selection selection =
+          FileRetention.selectFiles(
+              copies, replica.getRoster().getRegionIds(), replica.config.getSelf().group());
+      if (!selection.removableFiles().isEmpty()) {
+        removeFiles(selection.removableFiles());
+      }
+      Set<BlobRef> storedFiles = Set.copyOf(copies.getFilesList());
+      for (List<BlobRef> files : selection.requiredFiles()) {
+        if (!storedFiles.containsAll(files) && tryCopyVersion(files) && hasNewChain(copies)) {
           break;
         }
       }
-      // Older files are removed only once a selected version is complete.
-      if (hasVersion) {
-        removeOtherFiles();
-      }
       Signal stateChanged = replica.applied.stateChanged;
-      if (hasVersion
-          && stateChanged.waitUntil(() -> hasNewChain(witness) || !isInRound(), IDLE_TIMEOUT)
-          && !stateChanged.waitUntil(() -> hasNewChain(witness) || isInRound(), OPENING_TIMEOUT)) {
-        var _ = tryCopyVersion(versions.getFirst().modelFiles());
+      if (!selection.newestModelFiles().isEmpty()
+          && stateChanged.waitUntil(() -> hasNewChain(copies) || !isInRound(), IDLE_TIMEOUT)
+          && !stateChanged.waitUntil(() -> hasNewChain(copies) || isInRound(), OPENING_TIMEOUT)) {
+        var _ = tryCopyVersion(selection.newestModelFiles());
       }
-      stateChanged.waitUntil(() -> hasNewChain(witness), IDLE_TIMEOUT);
+      stateChanged.waitUntil(() -> hasNewChain(copies), IDLE_TIMEOUT);
     }
-  }
-
-  private List<Selection> selectVersions(WitnessState witness) {
-    return FileRetention.selectVersions(
-        witness.getRecordsList().subList(0, (int) witness.getWitnessedCount()),
-        replica.getRoster().getRegionIds(),
-        replica.config.getSelf().group(),
-        Set.copyOf(witness.getFilesList()));
   }
 
   private boolean isInRound() {
@@ -180,8 +177,7 @@ public final class VersionFileCopier {
   }
 
   private void writeChunk(PayloadWriter writer, ByteBuffer chunk) throws IOException {
-    WitnessState witness = getWitness();
-    if (isInRound() && witness.getWitnessedCount() == witness.getRecordsCount()) {
+    if (isInRound() && requestedCopyCount.get() == 0) {
       long rate =
           getPhase() == Phase.PHASE_COLLECTING
               ? COLLECTING_BYTES_PER_SECOND
@@ -193,7 +189,7 @@ public final class VersionFileCopier {
 
   /** Returns false if the national group has lost one of {@code files}. */
   private boolean tryCopyVersion(List<BlobRef> files) throws IOException, InterruptedException {
-    List<BlobRef> storedFiles = getWitness().getFilesList();
+    List<BlobRef> storedFiles = getCopies().getFilesList();
     List<BlobRef> absentFiles = files.stream().filter(file -> !storedFiles.contains(file)).toList();
     if (absentFiles.stream().mapToLong(BlobRef::getSize).sum() > LARGE_VERSION_SIZE) {
       // The link from the national tier is idle while sites upload, and between spaced rounds.
@@ -222,7 +218,7 @@ public final class VersionFileCopier {
     Lock lock = fileLocks.get(file);
     lock.lockInterruptibly();
     try {
-      if (!getWitness().getFilesList().contains(file)) {
+      if (!getCopies().getFilesList().contains(file)) {
         storeFile(file, isRequested);
       }
     } finally {
@@ -239,7 +235,10 @@ public final class VersionFileCopier {
           downloadForRound(file, writer);
         } else {
           national.download(
-              file, writer.getOffset(), chunk -> writeChunk(writer, chunk), Witnesses.CALL_TIMEOUT);
+              file,
+              writer.getOffset(),
+              chunk -> writeChunk(writer, chunk),
+              RegionUpdates.CALL_TIMEOUT);
         }
         writer.finish();
         commitFile(file);
@@ -262,8 +261,7 @@ public final class VersionFileCopier {
 
   private void commitFile(BlobRef file) throws InterruptedException {
     replica.commit(
-        Commands.createWitness(WitnessCommand.newBuilder().setAddFile(file)),
-        List.of(Blobs.toId(file)));
+        Commands.createCopy(CopyCommand.newBuilder().setAddFile(file)), List.of(Blobs.toId(file)));
   }
 
   private boolean isOpeningWithModel(BlobRef file) {
@@ -271,33 +269,19 @@ public final class VersionFileCopier {
     return view.getRound() > replica.getRound().getNumber() && view.getModel().equals(file);
   }
 
-  private void removeOtherFiles() throws IOException, InterruptedException {
-    WitnessState witness = getWitness();
-    Set<BlobRef> otherFiles =
-        new LinkedHashSet<>(FileRetention.selectRemovableFiles(witness, selectVersions(witness)));
-    if (!otherFiles.isEmpty()) {
-      RosterCopies.findPendingRoster(replica, witness).ifPresent(otherFiles::remove);
-    }
-    if (!otherFiles.isEmpty()) {
-      removeFiles(otherFiles);
-    }
-  }
-
   private void removeFiles(Set<BlobRef> files) throws InterruptedException {
     replica.commit(
-        Commands.createWitness(
-            WitnessCommand.newBuilder().setRemoveFiles(FileList.newBuilder().addAllFiles(files))));
+        Commands.createCopy(
+            CopyCommand.newBuilder().setRemoveFiles(FileList.newBuilder().addAllFiles(files))));
   }
 
-  private boolean hasNewChain(WitnessState known) {
-    WitnessState current = getWitness();
-    return hasUnlistedFile
-        || current.getWitnessedCount() != known.getWitnessedCount()
-        || current.getGeneration() != known.getGeneration();
+  private boolean hasNewChain(CopyState known) {
+    CopyState current = getCopies();
+    return hasUnlistedFile || current.getServedCount() != known.getServedCount();
   }
 
-  private WitnessState getWitness() {
-    return replica.getState().getWitness();
+  private CopyState getCopies() {
+    return replica.getState().getCopies();
   }
 
   private Phase getPhase() {

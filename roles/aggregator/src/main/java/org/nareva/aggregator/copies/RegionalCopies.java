@@ -1,4 +1,4 @@
-package org.nareva.aggregator.versions;
+package org.nareva.aggregator.copies;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -17,17 +17,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.group.LocalReplica;
-import org.nareva.aggregator.recovery.RegionClients;
 import org.nareva.client.Blobs;
 import org.nareva.client.UnavailableException;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainPageRequest;
-import org.nareva.protocol.v1.WitnessGrpc;
+import org.nareva.protocol.v1.CopiesGrpc;
 import org.nareva.storage.TaskFailures;
 
 /** Fetches the files that regions have copied, for a national replica. Thread-safe. */
-final class RegionalCopies {
+public final class RegionalCopies {
   private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
 
@@ -39,17 +38,17 @@ final class RegionalCopies {
   private final Cache<String, CompletableFuture<Optional<Set<BlobRef>>>> listings =
       CacheBuilder.newBuilder().expireAfterWrite(LISTING_VALIDITY).build();
 
-  RegionalCopies(LocalReplica replica, RegionClients regions) {
+  public RegionalCopies(LocalReplica replica, RegionClients regions) {
     this.replica = replica;
     this.regions = regions;
   }
 
-  void discardListings() {
+  public void discardListings() {
     listings.invalidateAll();
   }
 
   /** Stores {@code file} if a region sends it. Only a failure of this replica's store is thrown. */
-  void fetchFile(BlobRef file) throws IOException, InterruptedException {
+  public void fetchFile(BlobRef file) throws IOException, InterruptedException {
     BlockingQueue<Optional<String>> holderIds = new LinkedBlockingQueue<>();
     List<String> regionIds = replica.getRoster().getRegionIds();
     for (String id : regionIds) {
@@ -68,7 +67,7 @@ final class RegionalCopies {
   }
 
   /** Returns the regions that list {@code file}, or have not sent their listing. */
-  List<String> findPossibleHolders(BlobRef file) throws IOException, InterruptedException {
+  public List<String> findPossibleHolders(BlobRef file) throws IOException, InterruptedException {
     List<String> holderIds = new ArrayList<>();
     for (var entry : Maps.toMap(replica.getRoster().getRegionIds(), this::getListing).entrySet()) {
       if (TaskFailures.awaitResult(entry.getValue())
@@ -92,13 +91,14 @@ final class RegionalCopies {
 
   /** Returns empty if the region does not answer. */
   private Optional<Set<BlobRef>> listFiles(String regionId) {
-    ChainPageRequest request = ChainPageRequest.newBuilder().setFirstNumber(Long.MAX_VALUE).build();
+    ChainPageRequest request =
+        ChainPageRequest.newBuilder().setFirstNumber(Long.MAX_VALUE).setIncludesFiles(true).build();
     try {
       return Optional.of(
           Set.copyOf(
               regions
                   .getClient(regionId)
-                  .callLeader(WitnessGrpc.getReadChainMethod(), request, LISTING_TIMEOUT)
+                  .callLeader(CopiesGrpc.getReadChainMethod(), request, LISTING_TIMEOUT)
                   .getFilesList()));
     } catch (InterruptedException | RuntimeException _) {
       return Optional.empty();

@@ -1,4 +1,4 @@
-package org.nareva.aggregator.recovery;
+package org.nareva.aggregator.copies;
 
 import java.util.HashMap;
 import java.util.List;

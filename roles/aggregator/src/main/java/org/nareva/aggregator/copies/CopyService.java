@@ -1,0 +1,97 @@
+package org.nareva.aggregator.copies;
+
+import static org.nareva.aggregator.rpc.MethodBinder.sendReply;
+
+import io.grpc.stub.StreamObserver;
+import java.util.List;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.CopyTransitions;
+import org.nareva.aggregator.state.RecordChains;
+import org.nareva.aggregator.state.RegionalRecords;
+import org.nareva.aggregator.v1.CopyCommand;
+import org.nareva.aggregator.v1.CopyState;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.config.Role;
+import org.nareva.documents.VersionSignatures;
+import org.nareva.documents.Versions;
+import org.nareva.protocol.v1.ChainPage;
+import org.nareva.protocol.v1.ChainPageRequest;
+import org.nareva.protocol.v1.ChainUpdate;
+import org.nareva.protocol.v1.ChainUpdateReply;
+import org.nareva.protocol.v1.CopiesGrpc;
+import org.nareva.protocol.v1.CopyVersionReply;
+import org.nareva.protocol.v1.CopyVersionRequest;
+import org.nareva.transport.Callers;
+
+/** The gRPC service through which the national tier stores and reads a region's copies. */
+public final class CopyService extends CopiesGrpc.CopiesImplBase {
+  private final LocalReplica replica;
+  private final VersionFileCopier copier;
+
+  public CopyService(LocalReplica replica, VersionFileCopier copier) {
+    this.replica = replica;
+    this.copier = copier;
+  }
+
+  @Override
+  public void copyVersion(CopyVersionRequest request, StreamObserver<CopyVersionReply> response) {
+    requireNationalAtLeader();
+    var _ = Versions.parse(request.getRecord());
+    sendReply(
+        response,
+        () -> {
+          copier.copyVersion(request.getRecord());
+          return CopyVersionReply.getDefaultInstance();
+        });
+  }
+
+  @Override
+  public void storeChain(ChainUpdate update, StreamObserver<ChainUpdateReply> response) {
+    requireNationalAtLeader();
+    sendReply(
+        response,
+        () -> {
+          // The applied state is committed, so a repeated update needs no log entry.
+          CopyState copies = replica.getState().getCopies();
+          if (!CopyTransitions.storeChain(copies, update).equals(copies)) {
+            VersionSignatures.verify(update.getHead(), replica.getRoster());
+            replica.commit(Commands.createCopy(CopyCommand.newBuilder().setStoreChain(update)));
+          }
+          GroupState state = replica.getState();
+          return ChainUpdateReply.newBuilder()
+              .setStored(
+                  RecordChains.containsRecord(
+                      RegionalRecords.listFinalRecords(state), update.getHead().getRecord()))
+              .setProgress(CopyTransitions.createProgress(state))
+              .build();
+        });
+  }
+
+  @Override
+  public void readChain(ChainPageRequest request, StreamObserver<ChainPage> response) {
+    requireNationalAtLeader();
+    sendReply(
+        response,
+        () -> {
+          GroupState state = replica.readLinearizable();
+          CopyState copies = state.getCopies();
+          ChainPage.Builder page =
+              ChainPage.newBuilder()
+                  .setProgress(CopyTransitions.createProgress(state))
+                  .setGeneration(copies.getGeneration())
+                  .addAllRecords(
+                      RecordChains.getPage(copies.getRecordsList(), request.getFirstNumber()))
+                  .addAllFiles(request.getIncludesFiles() ? copies.getFilesList() : List.of());
+          return (copies.getRecordsCount() > 0
+                  ? page.setHead(RegionalRecords.getHead(copies))
+                  : page)
+              .build();
+        });
+  }
+
+  private void requireNationalAtLeader() {
+    Callers.require(caller -> caller.role() == Role.NATIONAL);
+    replica.requireLeader();
+  }
+}

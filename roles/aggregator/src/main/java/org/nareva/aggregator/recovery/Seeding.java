@@ -1,0 +1,206 @@
+package org.nareva.aggregator.recovery;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.aggregator.checkpoint.CheckpointClient;
+import org.nareva.aggregator.copies.RegionClients;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.group.Signal;
+import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.RecordChains;
+import org.nareva.aggregator.state.Rosters;
+import org.nareva.aggregator.state.ServedVersions;
+import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.RecoveryCommand;
+import org.nareva.aggregator.v1.RestoreRecords;
+import org.nareva.config.Roster;
+import org.nareva.documents.HolderReports;
+import org.nareva.documents.VersionSignatures;
+import org.nareva.documents.Versions;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.ChainHead;
+import org.nareva.protocol.v1.ChainPage;
+import org.nareva.protocol.v1.ChainPageRequest;
+import org.nareva.protocol.v1.CopiesGrpc;
+import org.nareva.protocol.v1.HolderReport;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.replication.Futures;
+
+/**
+ * Starts key holders that have no certificate: in a new federation, after the upgrade to format 5,
+ * or on the root's reseed order. Until they have one, only the regions can know of versions that
+ * the national log lacks.
+ */
+final class Seeding {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration SURVEY_INTERVAL = Duration.ofSeconds(1);
+
+  private final LocalReplica replica;
+  private final CheckpointClient holders;
+  private final RegionClients regions;
+
+  Seeding(LocalReplica replica, CheckpointClient holders, RegionClients regions) {
+    this.replica = replica;
+    this.holders = holders;
+    this.regions = regions;
+  }
+
+  /**
+   * Returns whether empty holders were asked to join.
+   *
+   * @throws RefusedException BUSY if they have lost a history, and so need a reseed order
+   */
+  boolean seedHolders() throws InterruptedException {
+    List<HolderReport> reports = holders.fetchReports();
+    List<String> emptyIds =
+        reports.stream().filter(HolderReports::isEmpty).map(HolderReport::getHolderId).toList();
+    boolean isSeedable =
+        reports.stream().anyMatch(HolderReport::getMayReseed)
+            || (HolderReports.isUnseeded(reports) && precedesFirstCertificate(reports));
+    if (isSeedable) {
+      holders.seedHolders();
+    } else if (emptyIds.size() > Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD
+        && reports.size() >= Roster.KEY_THRESHOLD) {
+      throw new RefusedException(
+          Reason.BUSY,
+          "key holders %s have lost their data, so fewer than %d remain; return their disks, or see 'nareva reseed --help'"
+              .formatted(emptyIds, Roster.KEY_THRESHOLD));
+    }
+    return isSeedable;
+  }
+
+  /** New keys declare a first start, and records without a certificate an upgrade. */
+  private boolean precedesFirstCertificate(List<HolderReport> reports) throws InterruptedException {
+    GroupState state = replica.getState();
+    if (state.getRecovery().getServed().getEpoch() > 0) {
+      return false;
+    }
+    Collection<ChainPage> pages = surveyRegions();
+    return pages.stream().noneMatch(page -> page.getProgress().getHasCertifiedRecord())
+        && (state.getVersionsCount() > 0
+            || pages.stream().anyMatch(ChainPage::hasHead)
+            || reports.stream()
+                    .filter(each -> each.getIsFirstStart() || !HolderReports.isEmpty(each))
+                    .count()
+                >= Roster.KEY_THRESHOLD);
+  }
+
+  /** Adopts the longest chain of the highest generation, if it extends the served records. */
+  void adoptRegionalRecords() throws InterruptedException {
+    GroupState state = replica.getState();
+    List<ByteString> served =
+        state.getVersionsList().subList(0, (int) ServedVersions.getCount(Tier.NATIONAL, state));
+    List<ChainPage> pages =
+        surveyRegions().stream()
+            .sorted(
+                Comparator.comparing((ChainPage page) -> page.getProgress().getHasCertifiedRecord())
+                    .thenComparingLong(ChainPage::getGeneration)
+                    .reversed())
+            .toList();
+    ChainPage selected = ChainPage.getDefaultInstance();
+    for (ChainPage page : pages) {
+      int count = selected.getRecordsCount();
+      if (page.getRecordsCount() > count
+          && page.getRecordsList().subList(0, count).equals(selected.getRecordsList())
+          && RecordChains.isContinuation(served, page.getRecordsList())) {
+        selected = page;
+      }
+    }
+    if (selected.getRecordsCount() > 0) {
+      NationalRecovery.restoreRecords(replica, selected.getRecordsList());
+      ChainHead.Builder head =
+          ChainHead.newBuilder()
+              .setVersion(
+                  selected.getHead().toBuilder().setRosterVersion(replica.getRoster().getVersion()))
+              .setRoster(Rosters.getLast(replica.getState()).getFile());
+      replica.commit(
+          Commands.createRecovery(
+              RecoveryCommand.newBuilder()
+                  .setRestoreRecords(RestoreRecords.newBuilder().setHead(head))));
+    }
+  }
+
+  /**
+   * Returns the regions' chains beyond the served records. If any version exists, it waits for each
+   * region that is not waived, and otherwise for a majority.
+   */
+  private Collection<ChainPage> surveyRegions() throws InterruptedException {
+    Map<String, CompletableFuture<ChainPage>> calls = new HashMap<>();
+    Map<String, ChainPage> pages = new ConcurrentHashMap<>();
+    while (true) {
+      Signal.Subscription change = replica.applied.stateChanged.subscribe();
+      List<String> regionIds = replica.getRoster().getRegionIds();
+      Set<String> awaitedIds = new HashSet<>(regionIds);
+      awaitedIds.removeAll(pages.keySet());
+      awaitedIds.removeAll(replica.recovery.getWaivedIds());
+      boolean isNew =
+          replica.getState().getVersionsCount() == 0
+              && pages.values().stream().noneMatch(ChainPage::hasHead);
+      if (awaitedIds.isEmpty() || (isNew && 2 * awaitedIds.size() < regionIds.size())) {
+        return List.copyOf(pages.values());
+      }
+      replica.recovery.setAwaitedNodes(
+          awaitedIds, "a version that the key holders do not store yet");
+      for (String id : awaitedIds) {
+        if (!calls.containsKey(id) || calls.get(id).isCompletedExceptionally()) {
+          calls.put(id, Futures.startTask(() -> fetchInto(pages, id)));
+        }
+      }
+      change.await(SURVEY_INTERVAL);
+    }
+  }
+
+  private ChainPage fetchInto(Map<String, ChainPage> pages, String regionId)
+      throws InterruptedException {
+    try {
+      ChainPage page = fetchChain(regionId);
+      pages.put(regionId, page);
+      replica.applied.stateChanged.raise();
+      return page;
+    } catch (RuntimeException e) {
+      replica.listener.accept(new AggregatorEvent.StepFailed("ReadChain", e));
+      throw e;
+    }
+  }
+
+  /** Returns a page with all further records, which end in a head that the current keys signed. */
+  private ChainPage fetchChain(String regionId) throws InterruptedException {
+    long firstNumber = ServedVersions.getCount(Tier.NATIONAL, replica.getState());
+    ChainPage first = fetchPage(regionId, firstNumber);
+    ByteString headRecord = first.getHead().getRecord();
+    long count = first.hasHead() ? Versions.parse(headRecord).getNumber() + 1 - firstNumber : 0;
+    if (count <= 0) {
+      return first.toBuilder().clearRecords().build();
+    }
+    VersionSignatures.verify(first.getHead(), replica.getRoster());
+    ChainPage.Builder chain = first.toBuilder();
+    for (ChainPage page = first; chain.getRecordsCount() < count && page.getRecordsCount() > 0; ) {
+      page = fetchPage(regionId, firstNumber + chain.getRecordsCount());
+      chain.addAllRecords(page.getRecordsList());
+    }
+    if (chain.getRecordsCount() != count || !chain.getRecordsList().getLast().equals(headRecord)) {
+      throw new RefusedException(
+          Reason.MALFORMED,
+          "the records of region " + regionId + " do not end in its signed record");
+    }
+    return chain.build();
+  }
+
+  private ChainPage fetchPage(String regionId, long firstNumber) throws InterruptedException {
+    ChainPageRequest request = ChainPageRequest.newBuilder().setFirstNumber(firstNumber).build();
+    return regions
+        .getClient(regionId)
+        .callLeader(CopiesGrpc.getReadChainMethod(), request, CALL_TIMEOUT);
+  }
+}

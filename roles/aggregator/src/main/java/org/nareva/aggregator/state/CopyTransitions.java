@@ -1,0 +1,79 @@
+package org.nareva.aggregator.state;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.nareva.aggregator.v1.CopyCommand;
+import org.nareva.aggregator.v1.CopyState;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.documents.Versions;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.ChainUpdate;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.CopyProgress;
+
+/** A region's copy of the served records, and its list of copied files. */
+public final class CopyTransitions {
+  private CopyTransitions() {}
+
+  static GroupState apply(GroupState state, CopyCommand command) {
+    CopyState copies = state.getCopies();
+    CopyState.Builder next = copies.toBuilder();
+    switch (command.getKindCase()) {
+      case STORE_CHAIN -> next = storeChain(copies, command.getStoreChain()).toBuilder();
+      case ADD_FILE -> {
+        if (!copies.getFilesList().contains(command.getAddFile())) {
+          next.addFiles(command.getAddFile());
+        }
+      }
+      case REMOVE_FILES -> {
+        List<BlobRef> files = new ArrayList<>(copies.getFilesList());
+        files.removeAll(command.getRemoveFiles().getFilesList());
+        next.clearFiles().addAllFiles(files);
+      }
+      case KIND_NOT_SET -> throw new IllegalStateException("copy command has an unknown kind");
+    }
+    return state.toBuilder().setCopies(next).build();
+  }
+
+  /** An update changes nothing unless it attaches to the stored chain and keeps its served part. */
+  public static CopyState storeChain(CopyState copies, ChainUpdate update) {
+    List<ByteString> stored = copies.getRecordsList();
+    List<ByteString> records = new ArrayList<>(update.getEarlierRecordsList());
+    records.add(update.getHead().getRecord());
+    if (!RecordChains.isAttached(stored, records)) {
+      return copies;
+    }
+    records.addAll(0, stored.subList(0, (int) Versions.parse(records.getFirst()).getNumber()));
+    int servedCount = (int) copies.getServedCount();
+    if (servedCount > 0 && !RecordChains.containsRecord(records, stored.get(servedCount - 1))) {
+      return copies;
+    }
+    CopyState.Builder next =
+        copies.toBuilder()
+            .clearGeneration()
+            .setHasCertifiedRecord(true)
+            .clearRecords()
+            .addAllRecords(records)
+            .setServedCount(records.size());
+    if (records.size() > servedCount
+        || update.getHead().getRosterVersion()
+            > RegionalRecords.getHead(copies).getRosterVersion()) {
+      RegionalRecords.addSignatures(next, update.getHead());
+    }
+    return next.build();
+  }
+
+  public static CopyProgress createProgress(GroupState state) {
+    Round round = state.getRound();
+    return CopyProgress.newBuilder()
+        .setServedCount(state.getCopies().getServedCount())
+        .setHasCertifiedRecord(state.getCopies().getHasCertifiedRecord())
+        .setRound(round.getNumber())
+        .setSpecHash(round.getSpec().isEmpty() ? ByteString.EMPTY : Hashes.compute(round.getSpec()))
+        .setDeliveredSummary(round.getPhase() == Phase.PHASE_ENDED && !round.hasRefusal())
+        .build();
+  }
+}

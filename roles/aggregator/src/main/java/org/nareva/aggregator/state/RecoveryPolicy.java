@@ -1,0 +1,135 @@
+package org.nareva.aggregator.state;
+
+import com.google.protobuf.ByteString;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import org.nareva.aggregator.v1.FinishRecovery;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.documents.Versions;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.v1.Checkpoint;
+import org.nareva.protocol.v1.CopyProgress;
+import org.nareva.protocol.v1.Version;
+
+/** Decides what a national group that may have been restored takes from holders and regions. */
+public final class RecoveryPolicy {
+  /** Bounds a reported round, so that none can overflow. */
+  private static final long MAX_ADVANCE = 1L << 32;
+
+  private RecoveryPolicy() {}
+
+  /**
+   * Returns the last command of a recovery, without its epoch and term.
+   *
+   * @param state has the chain of {@code certified}, and every file that could be fetched
+   * @param keyRound the highest round for which the holders have issued keys
+   * @param hasLostEntries whether the log is known to lack an entry that others saw
+   */
+  public static FinishRecovery.Builder planFinish(
+      GroupState state, Checkpoint certified, long keyRound, boolean hasLostEntries) {
+    FinishRecovery.Builder finish =
+        FinishRecovery.newBuilder().setControls(certified.getControls());
+    long ownRound = OpeningPolicy.getPreviousRound(state);
+    long usedRound = ownRound;
+    boolean isBehind = hasLostEntries || certified.getEpoch() > state.getRecovery().getEpoch();
+    if (state.getRecovery().getInProgress()) {
+      List<Version> chain = state.getVersionsList().stream().map(Rounds::parseVersion).toList();
+      int baseNumber = chain.size() - 1;
+      // Any replica can compute the model of version 0 again.
+      while (baseNumber > 0 && !RecoveryTransitions.hasFiles(state, baseNumber)) {
+        baseNumber--;
+      }
+      finish.setRestoredVersion(createRestoredVersion(state, chain, baseNumber));
+      if (chain.stream().skip(baseNumber + 1L).anyMatch(each -> !each.getOperatorId().isEmpty())) {
+        finish.setPauseCause("the files of an operator's version were lost in a restore");
+      }
+      usedRound = chain.stream().mapToLong(Version::getRound).reduce(ownRound, Math::max);
+      isBehind = true;
+    }
+    // Keys are fetched before their round opens, so those of the next round are no evidence.
+    long plausibleKeyRound = keyRound <= ownRound + MAX_ADVANCE ? keyRound : 0;
+    if (hasLostEntries || usedRound > ownRound || plausibleKeyRound > ownRound + 1) {
+      finish.setUsedRound(Math.max(usedRound, plausibleKeyRound));
+    } else if (isBehind && Rounds.isInProgress(state.getRound())) {
+      finish.setUsedRound(Math.max(ownRound, plausibleKeyRound));
+    }
+    return finish;
+  }
+
+  /**
+   * Returns the round through which the group must skip, if regions have seen a step that its log
+   * lacks. That shows a rollback within one round, which the holders' keys do not.
+   *
+   * @param state read after {@code progress} arrived
+   * @param progress by region id
+   */
+  public static OptionalLong findForgottenRound(
+      GroupState state, int regionCount, Map<String, CopyProgress> progress) {
+    Round round = state.getRound();
+    long ownRound = OpeningPolicy.getPreviousRound(state);
+    List<Long> rounds =
+        progress.values().stream()
+            .map(CopyProgress::getRound)
+            .filter(number -> number > ownRound && number <= ownRound + MAX_ADVANCE)
+            .sorted(Comparator.reverseOrder())
+            .toList();
+    // One region's false round above max_rounds would end training.
+    if (rounds.size() >= Math.min(2, regionCount)) {
+      return OptionalLong.of(rounds.get(Math.min(2, regionCount) - 1));
+    }
+    if (rounds.contains(ownRound + 1)) {
+      return OptionalLong.of(ownRound + 1);
+    }
+    boolean hasForgottenStep =
+        Rounds.isInProgress(round)
+            && progress.entrySet().stream()
+                .anyMatch(entry -> hasUnknownStep(round, entry.getKey(), entry.getValue()));
+    return hasForgottenStep ? OptionalLong.of(ownRound) : OptionalLong.empty();
+  }
+
+  private static boolean hasUnknownStep(Round round, String regionId, CopyProgress progress) {
+    boolean hasOtherSpec =
+        !progress.getSpecHash().isEmpty()
+            && !progress.getSpecHash().equals(Hashes.compute(round.getSpec()));
+    boolean isAccepted =
+        Rounds.getAcceptedChildren(round).stream()
+            .anyMatch(child -> child.getId().equals(regionId));
+    return progress.getRound() == round.getNumber()
+        && (hasOtherSpec || (progress.getDeliveredSummary() && !isAccepted));
+  }
+
+  /** Returns the record that lists the newly lost versions, or no bytes if there are none. */
+  private static ByteString createRestoredVersion(
+      GroupState state, List<Version> chain, int baseNumber) {
+    Set<Long> lostNumbers = new TreeSet<>(state.getRecovery().getMissingVersionsList());
+    for (Version version : chain.subList(0, baseNumber + 1)) {
+      version.getLostVersionsList().forEach(lostNumbers::remove);
+    }
+    if (lostNumbers.isEmpty()) {
+      return ByteString.EMPTY;
+    }
+    Version base = chain.get(baseNumber);
+    Version.Builder version =
+        Version.newBuilder()
+            .setFormatVersion(Versions.FORMAT_VERSION)
+            .setFederation(base.getFederation())
+            .setNumber(chain.size())
+            .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
+            .setOrigin(Version.Origin.RESTORED)
+            .setRepublishedVersion(baseNumber)
+            .addAllLostVersions(lostNumbers)
+            .setRoster(Rosters.getLast(state).getFile())
+            .setWeights(base.getWeights())
+            .setRiskCalibration(base.getRiskCalibration())
+            .setOptimizerState(base.getOptimizerState());
+    if (base.hasTrainingCopy()) {
+      version.setTrainingCopy(base.getTrainingCopy());
+    }
+    return version.build().toByteString();
+  }
+}
