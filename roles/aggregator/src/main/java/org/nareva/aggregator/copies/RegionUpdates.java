@@ -32,8 +32,8 @@ import org.nareva.protocol.v1.ChainHead;
 import org.nareva.protocol.v1.ChainUpdate;
 import org.nareva.protocol.v1.ChainUpdateReply;
 import org.nareva.protocol.v1.CopiesGrpc;
-import org.nareva.protocol.v1.CopyVersionRequest;
 import org.nareva.protocol.v1.CopyProgress;
+import org.nareva.protocol.v1.CopyVersionRequest;
 import org.nareva.replication.Futures;
 
 /** The national leader's calls that give the regions their copies. Thread-safe. */

@@ -11,8 +11,8 @@ import org.nareva.documents.Versions;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainUpdate;
-import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.CopyProgress;
+import org.nareva.protocol.v1.Phase;
 
 /** A region's copy of the served records, and its list of copied files. */
 public final class CopyTransitions {
