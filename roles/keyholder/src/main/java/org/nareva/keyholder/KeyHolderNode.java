@@ -26,9 +26,12 @@ public final class KeyHolderNode implements AutoCloseable {
 
   private final RpcServer server;
   private final DrainState drain;
+  private final HolderCheckpoint checkpoint;
   private final RoundTracker rounds;
 
-  private KeyHolderNode(RpcServer server, DrainState drain, RoundTracker rounds) {
+  private KeyHolderNode(
+      RpcServer server, DrainState drain, HolderCheckpoint checkpoint, RoundTracker rounds) {
+    this.checkpoint = checkpoint;
     this.drain = drain;
     this.server = server;
     this.rounds = rounds;
@@ -65,7 +68,7 @@ public final class KeyHolderNode implements AutoCloseable {
             WatermarkSection.createService(checkpoint),
             new CheckpointService(checkpoint, () -> FirstStartMarker.deleteMarker(marker)));
     return new KeyHolderNode(
-        RpcServer.start(config, services, interceptors), service.drain, rounds);
+        RpcServer.start(config, services, interceptors), service.drain, checkpoint, rounds);
   }
 
   /** Returns the round since which a leader has needed this holder without a gap. */
@@ -75,7 +78,7 @@ public final class KeyHolderNode implements AutoCloseable {
 
   /** Returns whether the next holder may be restarted, as far as this one is concerned. */
   public boolean isReady() {
-    return drain.isReady();
+    return drain.isReady() && (checkpoint.isReady() || checkpoint.isFirstStart());
   }
 
   /** Issues no further key, and waits until {@link #close} would waste no release. */

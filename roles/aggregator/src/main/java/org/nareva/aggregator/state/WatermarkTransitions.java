@@ -50,7 +50,7 @@ public final class WatermarkTransitions {
   static GroupState recordLoss(GroupState state, long epoch) {
     return epoch <= state.getWatermarks().getLossEpoch()
         ? state
-        : state.toBuilder().setWatermarks(WatermarkState.newBuilder().setLossEpoch(epoch)).build();
+        : state.toBuilder().setWatermarks(WatermarkState.newBuilder().setLossEpoch(epoch).setHasLostEntries(true)).build();
   }
 
   /** Returns the key holders' {@code replies} that have accepted {@code request}. */
