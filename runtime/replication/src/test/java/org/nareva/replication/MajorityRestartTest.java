@@ -67,6 +67,21 @@ class MajorityRestartTest {
   }
 
   @Test
+  void followerRestartsBesideLeaderWithoutQuorum() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node leader = cluster.awaitLeader();
+      cluster.getOthers(leader).getFirst().stop();
+      cluster.commit("saved");
+      Node restarted = cluster.getOthers(leader).getLast();
+      restarted.stop();
+      restarted.start();
+
+      restarted.awaitCatchUp();
+      assertThat(cluster.commit("later").state.getCommands()).contains("saved");
+    }
+  }
+
+  @Test
   void majorityWaitsWhileWatermarkIsUnknown() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
       cluster.nodes.forEach(Node::stop);

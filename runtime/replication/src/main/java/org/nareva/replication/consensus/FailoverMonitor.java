@@ -167,7 +167,8 @@ final class FailoverMonitor {
 
   private void collectReplies(Poll current) {
     Optional<String> leaderId = node.findLeaderId();
-    if (leaderId.isEmpty() || node.hasEndedTerm()) {
+    // A leader polls only without a quorum, and Ratis may leave it in that role for good.
+    if (leaderId.orElse(config.selfId()).equals(config.selfId())) {
       current.isLeaderLost = true;
     }
     for (PeerClient peer : peers) {

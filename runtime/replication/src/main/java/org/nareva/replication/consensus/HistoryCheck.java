@@ -66,13 +66,21 @@ record HistoryCheck(Map<String, Report> reports, int majority) {
               .formatted(selfId));
     }
     List<String> disputedIds = findIds(this::isDisputed);
-    return disputedIds.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            ("the group's disks are not from one history, and none is known to be current; see"
-                    + " %s. Move the data directory of each outdated replica aside, and start it"
-                    + " with an empty one")
-                .formatted(String.join(", ", disputedIds)));
+    List<String> unverifiableIds = findIds(this::isUnverifiable);
+    if (!disputedIds.isEmpty() || unverifiableIds.size() >= majority) {
+      return Optional.of(
+          ("the group's disks are not from one history, and none is known to be current; see"
+                  + " %s. Move the data directory of each outdated replica aside, and start it"
+                  + " with an empty one")
+              .formatted(String.join(", ", disputedIds.isEmpty() ? unverifiableIds : disputedIds)));
+    }
+    return unverifiableIds.contains(selfId)
+        ? Optional.of(
+            ("the disk of %s may be from another history of its group: the group's log does not"
+                    + " show its last entries. Stop that replica, move its data directory aside,"
+                    + " and start it with an empty one")
+                .formatted(selfId))
+        : Optional.empty();
   }
 
   boolean hasCopy(Watermark watermark) {
@@ -117,6 +125,22 @@ record HistoryCheck(Map<String, Report> reports, int majority) {
             || isMajority(
                 peer ->
                     peer.lacksCommitOf(disk) && peer.history.endsBeforeKnownTerms(disk.history)));
+  }
+
+  /**
+   * Such a disk is foreign, lags, or ends in uncommitted entries of formats 1 to 3; no log shows
+   * which. It is refused, but still counts toward the marks, like a replica that stays fenced.
+   */
+  private boolean isUnverifiable(Report disk) {
+    List<LogHistory> logs =
+        reports.values().stream().filter(peer -> !isForeign(peer)).map(Report::history).toList();
+    long lastTerm = logs.stream().mapToLong(LogHistory::getLastTerm).max().orElse(0);
+    return disk.mark == null
+        && !isForeign(disk)
+        && disk.history.getLastTerm() < lastTerm
+        && logs.stream()
+            .filter(log -> log.getLastTerm() == lastTerm)
+            .allMatch(log -> log.lacksPossibleCommitOf(disk.history, disk.position.lastEntry()));
   }
 
   private boolean haveConflict(Report first, Report second) {

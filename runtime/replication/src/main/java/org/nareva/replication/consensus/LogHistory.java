@@ -146,7 +146,30 @@ final class LogHistory {
 
   /** Returns whether a later term of this log begins at or before a commit of {@code other}. */
   boolean replacesCommitOf(LogHistory other) {
+    return hasLaterTermAt(other.getCommittedEntry());
+  }
+
+  /**
+   * Returns whether this log has passed the term of the last entry that {@code other} may have
+   * confirmed, and does not show that entry. In formats 1 to 3, any proposal may be confirmed.
+   */
+  boolean lacksPossibleCommitOf(LogHistory other, TermIndex otherLastEntry) {
     TermIndex entry = other.getCommittedEntry();
+    if (other.lastProposalMillis == 0 && other.establishedTerm >= Math.max(1, entry.getTerm())) {
+      Map.Entry<Long, Term> next = other.terms.higherEntry(other.establishedTerm);
+      long index = next == null ? otherLastEntry.getIndex() : next.getValue().firstIndex - 1;
+      entry = TermIndex.valueOf(other.establishedTerm, index);
+    }
+    if (entry.getIndex() < 0 || getLastTerm() <= entry.getTerm()) {
+      return false;
+    }
+    Term term = terms.get(entry.getTerm());
+    return term == null
+        || (term.nonce == NO_NONCE && !hasFirstIndex(entry.getTerm()))
+        || hasLaterTermAt(entry);
+  }
+
+  private boolean hasLaterTermAt(TermIndex entry) {
     return findEntry(entry.getIndex()).filter(own -> own.getTerm() > entry.getTerm()).isPresent();
   }
 

@@ -323,11 +323,6 @@ public final class RaftNode implements AutoCloseable {
     return division.getInfo().isLeader() && quorum.getRemainingNanos(getTerm()) > 0;
   }
 
-  /** Returns whether this replica has ended its current term after a failed transfer. */
-  boolean hasEndedTerm() {
-    return quorum.hasTermEnded(getTerm());
-  }
-
   private void startThread(String name, CheckedRunnable<Exception> body) {
     Runnable task =
         () -> {

@@ -60,8 +60,6 @@ class HistoryCheckTest {
     "1:A:0:9, 1:A:0:9 2:c:10:20",
     "1:A:0:9 2:B:10:10, 1:A:0:9 3:c:10:20",
     "1:A:0:5, 1:A:0:20",
-    "1:A:0:10, 1:A:0:9 2:B:10:20", // A deposed leader of format 3.
-    "1:A:0:5, 7:B:2048:2100 8:c:2101:2110", // A snapshot will replace it.
     "1:A:2048:2048 2:B:2049:2049, 1:A:2048:2048 2:B:2049:2049"
   })
   void disksOfOneHistoryAreAccepted(String earlierLog, String laterLog) {
@@ -113,6 +111,48 @@ class HistoryCheckTest {
         createCheck(createReport("1:A:0:50", false), createReport("1:A:0:9 2:c:10:20", true));
 
     assertThat(check.findRefusal("single")).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "format 3 records no commit, so the disk equals one from before a restore",
+      withExceptions = MultipleFailuresError.class)
+  void deposedLeaderOfFormat3WithAnUncommittedEntryIsAccepted() {
+    HistoryCheck check =
+        createCheck(createReport("1:A:0:10", false), createReport("1:A:0:9 2:B:10:20", true));
+
+    assertSoftly(softly -> softly.assertThat(check.findRefusal("single")).isEmpty());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1:A:0:50, 1:A:0:9 2:c:10:10",
+    "1:A:0:10, 1:A:0:9 2:B:10:20", // A restore before the upgrade.
+    "1:A:2048:2100, 1:A:2048:2050 2:c:2051:2060",
+    "1:A:0:5, 7:B:2048:2100 8:c:2101:2110", // The same reports as after a rebuild.
+    "1:A:0:900, 1:B:2048:2048 2:c:2049:2060" // The group has no identity of term 1.
+  })
+  void unverifiableDiskIsRefusedAndStillRaisesMarks(String singleLog, String currentLog) {
+    for (boolean isRunning : List.of(false, true)) {
+      Report single = createReport(singleLog, false);
+      single = single.withPosition(new LogPosition(99, single.position().lastEntry()));
+      HistoryCheck check = createCheck(single, createReport(currentLog, isRunning));
+
+      assertThat(check.findRefusal("single").orElseThrow()).contains("single", "another history");
+      assertThat(check.findRefusal("first")).isEmpty();
+      assertThat(check.computeMark("first").term()).isEqualTo(99);
+    }
+  }
+
+  @Test
+  void foreignDiskDoesNotMakeFormat3DiskUnverifiable() {
+    Map<String, Report> reports =
+        Map.of(
+            "lagging", createReport("1:A:0:50", false),
+            "foreign", createReport("1:A:0:9 3:B:10:20", false),
+            "running", createReport("1:A:0:50 2:c:51:60", true));
+
+    assertThat(new HistoryCheck(reports, 2).findRefusal("lagging")).isEmpty();
   }
 
   private static HistoryCheck createCheck(Report single, Report majority) {
