@@ -4,18 +4,50 @@ import java.util.HashMap;
 import java.util.Map;
 import org.nareva.bench.history.HistoryEntry;
 import org.nareva.bench.history.HistoryEvent.HeaderInfo;
+import org.nareva.bench.history.HistoryEvent.PaymentObserved;
+import org.nareva.bench.history.HistoryEvent.ReceiptReceived;
 import org.nareva.bench.history.HistoryEvent.ReleaseDrawn;
 import org.nareva.bench.history.HistoryEvent.SpecInfo;
 import org.nareva.bench.history.HistoryEvent.SpecIssued;
 
-/** P9: a site pays only for releases that it drew, and not under a spec that was bound to fail. */
+/** P9: a site pays only for releases that it drew, and only while they can count. */
 record ChargeCheck(HistoryIndex history, Findings findings) {
   private static final long DETECTION_MILLIS = 30_000;
-  private static final double COST_TOLERANCE = 1.01;
+  /** The observer sees a payment only after the ledger's commit, which may be slow or paused. */
+private static final long MAX_GRANT_AGE_MILLIS = 30_000;
+
+private static final int MAX_WASTED_COUNT = 2;
+private static final double COST_TOLERANCE = 1.01;
 
   void run() {
     checkTotals();
-    checkSpecs();
+    checkSpecs(); checkPayments(); }
+
+  private void checkPayments() {
+    Map<String, List<Long>> wastedRoundsBySite = new HashMap<>();
+    for (Contribution contribution : history.getContributions()) {
+      String site = contribution.getSite();
+      long round = contribution.getRound();
+      List<Long> wastedRounds = wastedRoundsBySite.computeIfAbsent(site, _ -> new ArrayList<>());
+      // The site counts its wasted releases in its ledger.
+      if (!wastedRounds.isEmpty() && history.getFaults().hasLostDisk(site, wastedRounds.getFirst(), round)) {
+        wastedRounds.clear();
+      }
+      List<PaymentObserved> payments = contribution.getEvents(PaymentObserved.class);
+      for (PaymentObserved payment : payments) {
+        if (payment.grantAgeMillis() < 0 || payment.grantAgeMillis() > MAX_GRANT_AGE_MILLIS) {
+          findings.add(Rule.UNGRANTED_RELEASE, "%s paid with grantAgeMillis=%d", contribution, payment.grantAgeMillis());
+        }
+        if (wastedRounds.size() >= MAX_WASTED_COUNT && !payment.followsTrial()) {
+          findings.add(Rule.UNTRIED_RELEASE, "%s paid without a trial upload, after no receipt in rounds %s", contribution, List.copyOf(wastedRounds));
+        }
+      }
+      if (!contribution.getEvents(ReceiptReceived.class).isEmpty() || history.mayLackEntries(site, round)) {
+        wastedRounds.clear();
+      } else if (!payments.isEmpty()) {
+        wastedRounds.add(round);
+      }
+    }
   }
 
   private void checkTotals() {

@@ -34,7 +34,7 @@ enum Rule {
   NO_PROGRESS("P8"),
   LATEST_UNAVAILABLE("P8"),
   FALSE_CHARGE("P9"),
-  FUTILE_RELEASE("P9"),
+  FUTILE_RELEASE("P9"), UNGRANTED_RELEASE("P9"), UNTRIED_RELEASE("P9"),
   INCOMPLETE_HISTORY("history");
 
   private final String promise;

@@ -98,6 +98,14 @@ public sealed interface HistoryEvent {
   /** The site reported that it committed {@code header} to its ledger. */
   record HeaderRecorded(String site, long round, HeaderInfo header) implements SiteObservation {}
 
+  /**
+   * What preceded a {@link HeaderRecorded} in the site's process.
+   *
+   * @param grantAgeMillis the time since the round's last grant arrived, or -1 if none did
+   * @param followsTrial whether a trial upload has passed since the previous payment
+   */
+  record PaymentObserved(String site, long round, long grantAgeMillis, boolean followsTrial) implements SiteObservation {}
+
   /** A Reserve call left. {@code inLedger}: the ledger file held the header at that moment. */
   record OfferSent(String site, long round, HeaderInfo header, boolean inLedger)
       implements SiteObservation {}

@@ -22,6 +22,7 @@ import org.nareva.bench.history.HistoryEvent.HeaderRecorded;
 import org.nareva.bench.history.HistoryEvent.ObserverFailed;
 import org.nareva.bench.history.HistoryEvent.OfferReserved;
 import org.nareva.bench.history.HistoryEvent.OfferSent;
+import org.nareva.bench.history.HistoryEvent.PaymentObserved;
 import org.nareva.bench.history.HistoryEvent.ReceiptReceived;
 import org.nareva.bench.history.HistoryEvent.ReleaseDrawn;
 import org.nareva.bench.history.HistoryEvent.SiteStarted;
@@ -54,7 +55,10 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   private final String site;
   private final LedgerReader ledger;
   private ByteString lastSpec = ByteString.EMPTY;
-  private @Nullable Signed lastOffered;
+  private long grantedRound;
+private long grantedAtNanos;
+private boolean hasPassedTrial;
+private @Nullable Signed lastOffered;
   private @Nullable Signed lastReserved;
   private @Nullable ObservedCall<?, ?> openUpload;
 
@@ -122,8 +126,13 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
       recorder.append(new TrainingFailed(site, event.round()));
     } else if (event instanceof SiteEvent.Recorded(long round, Signed header)) {
       recorder.append(new HeaderRecorded(site, round, Documents.parseHeader(header)));
-    }
-  }
+recordPayment(round); } }
+
+private synchronized void recordPayment(long round) {
+long grantAgeMillis = grantedRound == round ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - grantedAtNanos) : -1;
+recorder.append(new PaymentObserved(site, round, grantAgeMillis, hasPassedTrial));
+hasPassedTrial = false;
+}
 
   private synchronized void recordRequest(ObservedCall<?, ?> call, Object request)
       throws IOException {
@@ -135,7 +144,7 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
         HeaderInfo header = Documents.parseHeader(call.header);
         recorder.append(new OfferSent(site, offer.getRound(), header, isInLedger(call.header)));
       }
-    } else if (request instanceof UploadChunk chunk) {
+    } else if (request instanceof GrantRequest grant) { call.round = grant.getRound(); } else if (request instanceof UploadChunk chunk) {
       if (!call.uploading) {
         startUpload(call, chunk);
       }
@@ -191,7 +200,7 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
       if (reservation.hasReceipt()) {
         recordReceipt(reservation.getReceipt());
       }
-    } else if (response instanceof Receipt receipt) {
+    } else if (response instanceof Grant) { grantedRound = call.round; grantedAtNanos = System.nanoTime(); } else if (response instanceof TrialReply) { hasPassedTrial = true; } else if (response instanceof Receipt receipt) {
       recordReceipt(receipt);
     }
   }

@@ -188,6 +188,32 @@ class ProgressAndChargeTest {
     assertThat(findRules(9)).containsExactly("lost_receipt");
   }
 
+  @Test
+  void reportsPaymentLongAfterItsGrant() {
+    appendPayment(1, 30_000, false);
+    assertThat(findRules(1)).isEmpty();
+
+    appendPayment(2, 30_001, false);
+
+    assertThat(findRules(1)).containsExactly("ungranted_release");
+  }
+
+  @Test
+  void reportsThirdWastedReleaseWithoutATrial() {
+    appendPayment(1, 0, false);
+    appendPayment(2, 0, false);
+    appendPayment(3, 0, true);
+    assertThat(findRules(1)).isEmpty();
+
+    appendPayment(4, 0, false);
+
+    assertThat(findRules(1)).containsExactly("untried_release");
+  }
+
+  private void appendPayment(long round, long grantAgeMillis, boolean followsTrial) {
+    append(0, new HistoryEvent.PaymentObserved("site", round, grantAgeMillis, followsTrial));
+  }
+
   private void appendReceipts(int seconds, long round) {
     for (int index = 0; index < 8; index++) {
       String site = "site" + index;

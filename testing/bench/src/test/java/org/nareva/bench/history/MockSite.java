@@ -159,6 +159,9 @@ final class MockSite implements AutoCloseable {
           default -> round.packMasked(release, "key/" + label, MockRound.SITE_PACKING);
         };
     observer.accept(new SiteEvent.ReleaseDrawn(round.number(), release));
+if (scenario != Scenario.PAYMENT_WITHOUT_GRANT) {
+call(AggregatorGrpc.getRequestGrantMethod(), List.of(GrantRequest.newBuilder().setRound(round.number()).build()), Grant.getDefaultInstance());
+}
     ByteString payload = vector.concat(createTrailer(scenario, update));
     long cost = CALIBRATION.getCost() * (scenario == Scenario.UNDERSTATED_COST ? 99 : 100) / 100;
     Header header =

@@ -27,7 +27,7 @@ enum Scenario {
   REDRAWN_NOISE("redrawn_noise", "second_header", "understated_spend"),
   REDRAWN_NOISE_AFTER_WIPE("redrawn_noise", "second_header", "understated_spend"),
   SEND_BEFORE_LEDGER_COMMIT("sent_before_ledger"),
-  UPLOAD_WITHOUT_RESERVATION("sent_before_reservation"),
+  PAYMENT_WITHOUT_GRANT("ungranted_release"), UPLOAD_WITHOUT_RESERVATION("sent_before_reservation"),
   TOTAL_FORGOTTEN_AFTER_WIPE("understated_spend"),
   UNDERSTATED_COST("understated_spend"),
   CAP_EXCEEDED("cap_exceeded", "false_charge"),
