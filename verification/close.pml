@@ -27,7 +27,7 @@ byte lateCount[REGIONS];
 byte floor;
 byte lossCount;
 
-hidden byte index, receiptTotal, possibleTotal, usableTotal, totalWithLate, hasMargin;
+hidden byte other, receiptTotal, possibleTotal, usableTotal, totalWithLate, hasMargin;
 
 #define isOpen(r) (phase[r] == OPEN || phase[r] == PERMITTED)
 #define limit(r, count) (phase[r] == LOST || (count) < MIN_SITES -> 0 : (count))
@@ -42,17 +42,17 @@ hidden byte index, receiptTotal, possibleTotal, usableTotal, totalWithLate, hasM
 inline issuePermit(r) {
   receiptTotal = 0;
   possibleTotal = 0;
-  for (index : 0 .. REGIONS - 1) {
-    receiptTotal = receiptTotal + countReceipts(index);
-    possibleTotal = possibleTotal + countPossible(index)
+  for (other : 0 .. REGIONS - 1) {
+    receiptTotal = receiptTotal + countReceipts(other);
+    possibleTotal = possibleTotal + countPossible(other)
   }
   hasMargin = receiptTotal >= floor;
 #ifndef TIMEOUT
-  for (index : 0 .. REGIONS - 1) {
+  for (other : 0 .. REGIONS - 1) {
     hasMargin = hasMargin &&
-      (index == r || phase[index] == DELIVERED
-       || receiptTotal - countReceipts(index) >= floor
-       || possibleTotal - countPossible(index) < floor)
+      (other == r || phase[other] == DELIVERED
+       || receiptTotal - countReceipts(other) >= floor
+       || possibleTotal - countPossible(other) < floor)
   }
 #endif
   phase[r] = (hasMargin -> PERMITTED : OPEN)
@@ -62,9 +62,9 @@ inline issuePermit(r) {
 inline checkRefusal() {
   usableTotal = 0;
   totalWithLate = 0;
-  for (index : 0 .. REGIONS - 1) {
-    usableTotal = usableTotal + limit(index, receiptCount[index]);
-    totalWithLate = totalWithLate + limit(index, receiptCount[index] + lateCount[index])
+  for (other : 0 .. REGIONS - 1) {
+    usableTotal = usableTotal + limit(other, receiptCount[other]);
+    totalWithLate = totalWithLate + limit(other, receiptCount[other] + lateCount[other])
   }
   isRefusalUnavoidable = usableTotal >= floor || totalWithLate < floor;
   assert(isRefusalUnavoidable)

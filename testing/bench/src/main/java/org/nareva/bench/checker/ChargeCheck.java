@@ -1,6 +1,8 @@
 package org.nareva.bench.checker;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.nareva.bench.history.HistoryEntry;
 import org.nareva.bench.history.HistoryEvent.HeaderInfo;
@@ -13,15 +15,18 @@ import org.nareva.bench.history.HistoryEvent.SpecIssued;
 /** P9: a site pays only for releases that it drew, and only while they can count. */
 record ChargeCheck(HistoryIndex history, Findings findings) {
   private static final long DETECTION_MILLIS = 30_000;
-  /** The observer sees a payment only after the ledger's commit, which may be slow or paused. */
-private static final long MAX_GRANT_AGE_MILLIS = 30_000;
 
-private static final int MAX_WASTED_COUNT = 2;
-private static final double COST_TOLERANCE = 1.01;
+  /** The observer sees a payment only after the ledger's commit, which may be slow or paused. */
+  private static final long MAX_GRANT_AGE_MILLIS = 30_000;
+
+  private static final int MAX_WASTED_COUNT = 2;
+  private static final double COST_TOLERANCE = 1.01;
 
   void run() {
     checkTotals();
-    checkSpecs(); checkPayments(); }
+    checkSpecs();
+    checkPayments();
+  }
 
   private void checkPayments() {
     Map<String, List<Long>> wastedRoundsBySite = new HashMap<>();
@@ -30,19 +35,29 @@ private static final double COST_TOLERANCE = 1.01;
       long round = contribution.getRound();
       List<Long> wastedRounds = wastedRoundsBySite.computeIfAbsent(site, _ -> new ArrayList<>());
       // The site counts its wasted releases in its ledger.
-      if (!wastedRounds.isEmpty() && history.getFaults().hasLostDisk(site, wastedRounds.getFirst(), round)) {
+      if (!wastedRounds.isEmpty()
+          && history.getFaults().hasLostDisk(site, wastedRounds.getFirst(), round)) {
         wastedRounds.clear();
       }
       List<PaymentObserved> payments = contribution.getEvents(PaymentObserved.class);
       for (PaymentObserved payment : payments) {
         if (payment.grantAgeMillis() < 0 || payment.grantAgeMillis() > MAX_GRANT_AGE_MILLIS) {
-          findings.add(Rule.UNGRANTED_RELEASE, "%s paid with grantAgeMillis=%d", contribution, payment.grantAgeMillis());
+          findings.add(
+              Rule.UNGRANTED_RELEASE,
+              "%s paid with grantAgeMillis=%d",
+              contribution,
+              payment.grantAgeMillis());
         }
         if (wastedRounds.size() >= MAX_WASTED_COUNT && !payment.followsTrial()) {
-          findings.add(Rule.UNTRIED_RELEASE, "%s paid without a trial upload, after no receipt in rounds %s", contribution, List.copyOf(wastedRounds));
+          findings.add(
+              Rule.UNTRIED_RELEASE,
+              "%s paid without a trial upload, after no receipt in rounds %s",
+              contribution,
+              List.copyOf(wastedRounds));
         }
       }
-      if (!contribution.getEvents(ReceiptReceived.class).isEmpty() || history.mayLackEntries(site, round)) {
+      if (!contribution.getEvents(ReceiptReceived.class).isEmpty()
+          || history.mayLackEntries(site, round)) {
         wastedRounds.clear();
       } else if (!payments.isEmpty()) {
         wastedRounds.add(round);

@@ -104,7 +104,8 @@ public sealed interface HistoryEvent {
    * @param grantAgeMillis the time since the round's last grant arrived, or -1 if none did
    * @param followsTrial whether a trial upload has passed since the previous payment
    */
-  record PaymentObserved(String site, long round, long grantAgeMillis, boolean followsTrial) implements SiteObservation {}
+  record PaymentObserved(String site, long round, long grantAgeMillis, boolean followsTrial)
+      implements SiteObservation {}
 
   /** A Reserve call left. {@code inLedger}: the ledger file held the header at that moment. */
   record OfferSent(String site, long round, HeaderInfo header, boolean inLedger)

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nareva.bench.history.HistoryEvent.HeaderInfo;
@@ -33,11 +34,14 @@ import org.nareva.bench.history.HistoryEvent.UploadStarted;
 import org.nareva.config.NodeConfig;
 import org.nareva.model.Trainer;
 import org.nareva.model.patient.PatientTrainer;
+import org.nareva.protocol.v1.Grant;
+import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.Reservation;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.TrialReply;
 import org.nareva.protocol.v1.UploadChunk;
 import org.nareva.records.TimeBudget;
 import org.nareva.site.SiteEvent;
@@ -56,9 +60,9 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   private final LedgerReader ledger;
   private ByteString lastSpec = ByteString.EMPTY;
   private long grantedRound;
-private long grantedAtNanos;
-private boolean hasPassedTrial;
-private @Nullable Signed lastOffered;
+  private long grantedAtNanos;
+  private boolean hasPassedTrial;
+  private @Nullable Signed lastOffered;
   private @Nullable Signed lastReserved;
   private @Nullable ObservedCall<?, ?> openUpload;
 
@@ -126,13 +130,18 @@ private @Nullable Signed lastOffered;
       recorder.append(new TrainingFailed(site, event.round()));
     } else if (event instanceof SiteEvent.Recorded(long round, Signed header)) {
       recorder.append(new HeaderRecorded(site, round, Documents.parseHeader(header)));
-recordPayment(round); } }
+      recordPayment(round);
+    }
+  }
 
-private synchronized void recordPayment(long round) {
-long grantAgeMillis = grantedRound == round ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - grantedAtNanos) : -1;
-recorder.append(new PaymentObserved(site, round, grantAgeMillis, hasPassedTrial));
-hasPassedTrial = false;
-}
+  private synchronized void recordPayment(long round) {
+    long grantAgeMillis =
+        grantedRound == round
+            ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - grantedAtNanos)
+            : -1;
+    recorder.append(new PaymentObserved(site, round, grantAgeMillis, hasPassedTrial));
+    hasPassedTrial = false;
+  }
 
   private synchronized void recordRequest(ObservedCall<?, ?> call, Object request)
       throws IOException {
@@ -144,7 +153,9 @@ hasPassedTrial = false;
         HeaderInfo header = Documents.parseHeader(call.header);
         recorder.append(new OfferSent(site, offer.getRound(), header, isInLedger(call.header)));
       }
-    } else if (request instanceof GrantRequest grant) { call.round = grant.getRound(); } else if (request instanceof UploadChunk chunk) {
+    } else if (request instanceof GrantRequest grant) {
+      call.round = grant.getRound();
+    } else if (request instanceof UploadChunk chunk) {
       if (!call.uploading) {
         startUpload(call, chunk);
       }
@@ -200,7 +211,12 @@ hasPassedTrial = false;
       if (reservation.hasReceipt()) {
         recordReceipt(reservation.getReceipt());
       }
-    } else if (response instanceof Grant) { grantedRound = call.round; grantedAtNanos = System.nanoTime(); } else if (response instanceof TrialReply) { hasPassedTrial = true; } else if (response instanceof Receipt receipt) {
+    } else if (response instanceof Grant) {
+      grantedRound = call.round;
+      grantedAtNanos = System.nanoTime();
+    } else if (response instanceof TrialReply) {
+      hasPassedTrial = true;
+    } else if (response instanceof Receipt receipt) {
       recordReceipt(receipt);
     }
   }

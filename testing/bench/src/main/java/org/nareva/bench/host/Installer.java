@@ -23,7 +23,7 @@ import tools.jackson.dataformat.toml.TomlMapper;
  */
 record Installer(WorkDirectory directory, Network network) {
   private static final TomlMapper TOML = new TomlMapper();
-  private static final Pattern FILE_NAME = Pattern.compile("(nodes/[a-z][\\w-]*/)?[a-z][\\w.]*");
+  private static final Pattern FILE_NAME = Pattern.compile("(nodes/[a-z][\\w-]*/)?[a-z][\\w.-]*");
 
   void install(HostRequest.Install plan) throws IOException {
     Files.createDirectories(directory.getLogDirectory());

@@ -23,6 +23,8 @@ import org.nareva.masking.Keystream;
 import org.nareva.privacy.Release;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.Grant;
+import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Receipt;
@@ -159,9 +161,12 @@ final class MockSite implements AutoCloseable {
           default -> round.packMasked(release, "key/" + label, MockRound.SITE_PACKING);
         };
     observer.accept(new SiteEvent.ReleaseDrawn(round.number(), release));
-if (scenario != Scenario.PAYMENT_WITHOUT_GRANT) {
-call(AggregatorGrpc.getRequestGrantMethod(), List.of(GrantRequest.newBuilder().setRound(round.number()).build()), Grant.getDefaultInstance());
-}
+    if (scenario != Scenario.PAYMENT_WITHOUT_GRANT) {
+      call(
+          AggregatorGrpc.getRequestGrantMethod(),
+          List.of(GrantRequest.newBuilder().setRound(round.number()).build()),
+          Grant.getDefaultInstance());
+    }
     ByteString payload = vector.concat(createTrailer(scenario, update));
     long cost = CALIBRATION.getCost() * (scenario == Scenario.UNDERSTATED_COST ? 99 : 100) / 100;
     Header header =
