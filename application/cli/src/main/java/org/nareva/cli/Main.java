@@ -1,5 +1,6 @@
 package org.nareva.cli;
 
+import org.nareva.cli.operator.ReseedCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -63,6 +64,7 @@ import picocli.CommandLine.ParameterException;
       ControlCommand.Pause.class,
       ControlCommand.Resume.class,
       ControlCommand.Waive.class,
+ReseedCommand.class,
       ControlCommand.Readmit.class
     },
     footer = {

@@ -43,6 +43,15 @@ abstract class ControlCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
+  /** Throws unless the latest version is served after {@code completedStep}. */
+  static void awaitLatest(NodeConfig operator, ClientOptions options, String completedStep) throws InterruptedException {
+    try (GroupClient client = ClientOptions.openClient(operator)) {
+      var _ = client.getVersion(OptionalLong.empty(), options.getTimeout());
+    } catch (UnavailableException e) {
+      throw new IllegalStateException(completedStep + ", but the latest version is not served: " + e.getMessage(), e);
+    }
+  }
+
   @Command(name = "pause", description = "Open no further round until resume.")
   public static final class Pause extends ControlCommand {
     @Override
@@ -126,12 +135,7 @@ abstract class ControlCommand implements Callable<Integer> {
 
     @Override
     void awaitEffect(NodeConfig operator) throws InterruptedException {
-      try (GroupClient client = ClientOptions.openClient(operator)) {
-        var _ = client.getVersion(OptionalLong.empty(), options.getTimeout());
-      } catch (UnavailableException e) {
-        throw new IllegalStateException(
-            "the waiver is recorded, but the latest version is not served: " + e.getMessage(), e);
-      }
+      awaitLatest(operator, options, "the waiver is recorded");
     }
 
     @Override

@@ -99,7 +99,7 @@ public final class CheckpointClient {
               .filter(reply -> isGrant(HolderReports.getReport(reply), number))
               .toList();
       if (grants.size() >= Roster.KEY_THRESHOLD) {
-        joinEmptyHolders(claim, replies, grants);
+        joinEmptyHolders(claim, replies, grants, 0);
         return new Epoch(number, grants, HolderReports.selectHighestCertificate(grants));
       }
     }
@@ -118,11 +118,10 @@ public final class CheckpointClient {
    * Lets the empty holders join without a new epoch. They accept that only before the first
    * certificate, or on the root's reseed order.
    */
-  public void seedHolders() throws InterruptedException {
+  public void seedHolders(long minEpoch) throws InterruptedException {
     ByteString claim = createClaim(0, fetchReports());
     Replies<HolderReply> replies = sendClaim(claim, List.of(), List.of());
-    joinEmptyHolders(claim, replies, selectValidReplies(replies));
-  }
+    joinEmptyHolders(claim, replies, selectValidReplies(replies), minEpoch); }
 
   /** Returns once 5 holders have merged {@code value} into their section {@code name}. */
   public void storeSection(Epoch epoch, String name, ByteString value) throws InterruptedException {
@@ -318,7 +317,7 @@ public final class CheckpointClient {
 
   /** A holder that fails to join stays empty until a later claim. */
   private void joinEmptyHolders(
-      ByteString claim, Replies<HolderReply> replies, List<HolderReply> sources)
+      ByteString claim, Replies<HolderReply> replies, List<HolderReply> sources, long minEpoch)
       throws InterruptedException {
     List<Member> emptyHolders =
         getReports(replies).stream()
@@ -331,7 +330,7 @@ public final class CheckpointClient {
     var _ =
         fetchRecords(
             Certificates.getCheckpoint(HolderReports.selectHighestCertificate(sources)), 0);
-    JoinRequest request = JoinRequest.newBuilder().setClaim(claim).addAllReplies(sources).build();
+    JoinRequest request = JoinRequest.newBuilder().setClaim(claim).addAllReplies(sources).setMinEpoch(minEpoch).build();
     var _ =
         calls.callAll(
             emptyHolders,

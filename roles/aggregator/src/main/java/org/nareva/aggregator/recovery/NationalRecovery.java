@@ -81,10 +81,8 @@ public final class NationalRecovery {
       replica.config.adoptRoster(roster.toBytes(), roster.getHash(), DurableFiles::write);
     }
     awaitRosterCommit();
-    if (certified.getRecordCount() == 0) {
-      seeding.adoptRegionalRecords();
-    }
     adoptCertifiedRecords(certified);
+ seeding.adoptRegionalRecords(certified);
     invalidVersions.discardRejected();
     // A replica that has been running has repaired its files, or asks its peers when it needs one.
     boolean checksFiles = isRestart || replica.getState().getRecovery().getInProgress();
@@ -151,13 +149,9 @@ public final class NationalRecovery {
               .formatted(certified.getRecordCount(), servedCount));
       restoreRecords(
           replica,
-          holders.fetchRecords(certified, Math.min(servedCount, certified.getRecordCount() - 1)));
+          holders.fetchRecords(certified, RecoveryPolicy.getFirstMissingNumber(replica.getState(), certified)));
     }
-    if (certified.getRecordCount() > servedCount) {
-      replica.commit(
-          Commands.createRecovery(
-              RecoveryCommand.newBuilder().setSetCertifiedCount(certified.getRecordCount())));
-    }
+    replica.commit(Commands.createRecovery(RecoveryCommand.newBuilder().setSetCertifiedCount(certified.getRecordCount())));
   }
 
   static void restoreRecords(LocalReplica replica, List<ByteString> records)

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.recovery;
 
+import org.nareva.protocol.v1.Checkpoint;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Collection;
@@ -50,7 +51,10 @@ final class Seeding {
   private final CheckpointClient holders;
   private final RegionClients regions;
 
-  Seeding(LocalReplica replica, CheckpointClient holders, RegionClients regions) {
+  /** Whether this replica has seeded holders, and not asked the regions since. */
+ private volatile boolean hasSeeded;
+
+ Seeding(LocalReplica replica, CheckpointClient holders, RegionClients regions) {
     this.replica = replica;
     this.holders = holders;
     this.regions = regions;
@@ -69,7 +73,8 @@ final class Seeding {
         reports.stream().anyMatch(HolderReport::getMayReseed)
             || (HolderReports.isUnseeded(reports) && precedesFirstCertificate(reports));
     if (isSeedable) {
-      holders.seedHolders();
+      holders.seedHolders(replica.getState().getRecovery().getEpoch());
+ hasSeeded = true;
     } else if (emptyIds.size() > Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD
         && reports.size() >= Roster.KEY_THRESHOLD) {
       throw new RefusedException(
@@ -96,8 +101,11 @@ final class Seeding {
                 >= Roster.KEY_THRESHOLD);
   }
 
-  /** Adopts the longest chain of the highest generation, if it extends the served records. */
-  void adoptRegionalRecords() throws InterruptedException {
+  /** After a seeding, adopts the longest chain of the highest generation that extends the served records. */
+  void adoptRegionalRecords(Checkpoint certified) throws InterruptedException {
+    if (certified.getRecordCount() > 0 && !hasSeeded) {
+      return;
+    }
     GroupState state = replica.getState();
     List<ByteString> served =
         state.getVersionsList().subList(0, (int) ServedVersions.getCount(Tier.NATIONAL, state));
@@ -117,18 +125,17 @@ final class Seeding {
         selected = page;
       }
     }
-    if (selected.getRecordsCount() > 0) {
+    if (served.size() + selected.getRecordsCount() > Math.max(served.size(), certified.getRecordCount())) {
       NationalRecovery.restoreRecords(replica, selected.getRecordsList());
       ChainHead.Builder head =
           ChainHead.newBuilder()
-              .setVersion(
-                  selected.getHead().toBuilder().setRosterVersion(replica.getRoster().getVersion()))
+              .setVersion(selected.getHead().toBuilder().setRosterVersion(replica.getRoster().getVersion()))
               .setRoster(Rosters.getLast(replica.getState()).getFile());
       replica.commit(
           Commands.createRecovery(
-              RecoveryCommand.newBuilder()
-                  .setRestoreRecords(RestoreRecords.newBuilder().setHead(head))));
+              RecoveryCommand.newBuilder().setRestoreRecords(RestoreRecords.newBuilder().setHead(head))));
     }
+    hasSeeded = false;
   }
 
   /**

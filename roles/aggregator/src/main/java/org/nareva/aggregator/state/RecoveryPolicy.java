@@ -23,6 +23,11 @@ public final class RecoveryPolicy {
 
   private RecoveryPolicy() {}
 
+  /** Returns the number from which a group without the last certified record must fetch them. */
+  public static long getFirstMissingNumber(GroupState state, Checkpoint certified) {
+    return Math.min(state.getRecovery().getServed().getCount(), certified.getRecordCount() - 1);
+  }
+
   /**
    * Returns the last command of a recovery, without its epoch and term.
    *

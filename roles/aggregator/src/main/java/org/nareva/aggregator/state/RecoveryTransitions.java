@@ -31,12 +31,7 @@ public final class RecoveryTransitions {
     return switch (command.getKindCase()) {
       case SET_SERVED -> setServed(state, command.getSetServed());
       case RESTORE_RECORDS -> restoreRecords(state, command.getRestoreRecords());
-      case SET_CERTIFIED_COUNT ->
-          setRecovery(
-              state,
-              state.getRecovery().toBuilder()
-                  .setCertifiedCount(
-                      Math.min(command.getSetCertifiedCount(), state.getVersionsCount())));
+      case SET_CERTIFIED_COUNT -> setCertifiedCount(state, command.getSetCertifiedCount());
       case RESTORE_FILES -> restoreFiles(state, command.getRestoreFiles());
       case LOSE_FILES -> StoredFiles.loseFiles(state, command.getLoseFiles());
       case SKIP_THROUGH_ROUND -> skipForgottenRounds(state, command.getSkipThroughRound());
@@ -103,21 +98,36 @@ public final class RecoveryTransitions {
         firstNumber >= recovery.getServed().getCount()
             && RecordChains.isAttached(state.getVersionsList(), records),
         "the recovered records conflict with those that this group has served");
-    return Derivations.retainPending(state, 0, firstNumber).toBuilder()
+    GroupState.Builder next = truncateChain(state, firstNumber).toBuilder().addAllVersions(records);
+    next.getRecoveryBuilder().setRecoveredCount(count).addAllMissingVersions(LongStream.range(firstNumber, count).boxed().toList());
+    return next.build();
+  }
+
+  /**
+   * An earlier recovery may have adopted a certificate that this one does not find. Its further
+   * records were never served, and no replica can endorse them, so they are discarded.
+   */
+  private static GroupState setCertifiedCount(GroupState state, long certifiedCount) {
+    requireCurrent(certifiedCount >= 0 && certifiedCount <= state.getVersionsCount(), "the group lacks certified records");
+    RecoveryState.Builder recovery = state.getRecovery().toBuilder().setCertifiedCount(certifiedCount);
+    long count = Math.max(certifiedCount, recovery.getServed().getCount());
+    GroupState next = setRecovery(state, recovery);
+ return recovery.getRecoveredCount() > count ? truncateChain(next, count) : next;
+  }
+
+  /** Discards the records from {@code count} on, as a step of a recovery. */
+  private static GroupState truncateChain(GroupState state, long count) {
+    RecoveryState recovery = state.getRecovery();
+    return Derivations.retainPending(state, 0, count).toBuilder()
         .clearVersions()
-        .addAllVersions(state.getVersionsList().subList(0, (int) firstNumber))
-        .addAllVersions(records)
+        .addAllVersions(state.getVersionsList().subList(0, (int) count))
         .setRecovery(
             recovery.toBuilder()
                 .setInProgress(true)
-                .setRecoveredCount(count)
-                .setCertifiedCount(Math.min(firstNumber, recovery.getCertifiedCount()))
+                .setRecoveredCount(Math.min(count, recovery.getRecoveredCount()))
+                .setCertifiedCount(Math.min(count, recovery.getCertifiedCount()))
                 .clearMissingVersions()
-                .addAllMissingVersions(
-                    recovery.getMissingVersionsList().stream()
-                        .filter(number -> number < firstNumber)
-                        .toList())
-                .addAllMissingVersions(LongStream.range(firstNumber, count).boxed().toList()))
+                .addAllMissingVersions(recovery.getMissingVersionsList().stream().filter(number -> number < count).toList()))
         .build();
   }
 

@@ -178,7 +178,7 @@ public final class HolderCheckpoint implements CheckpointHolder {
     replies.forEach(reply -> HolderReports.verifyReply(reply, request.getClaim(), getRoster()));
     List<HolderReport> reports =
         HolderReports.verifyReports(Lists.transform(replies, HolderReply::getReport), getRoster());
-    long epoch = selectJoinEpoch(reports);
+    long epoch = selectJoinEpoch(reports, request.getMinEpoch());
     Certificate highest = HolderReports.selectHighestCertificate(replies);
     return runVote(
         request.getBlobsList(),
@@ -209,7 +209,7 @@ public final class HolderCheckpoint implements CheckpointHolder {
    * An epoch that is new to 5 other holders fences every vote that this one has forgotten. Reading
    * them is not enough, since a certificate that it acknowledged may still be on its way to them.
    */
-  private long selectJoinEpoch(List<HolderReport> reports) {
+  private long selectJoinEpoch(List<HolderReport> reports, long minEpoch) {
     List<HolderReport> grants = reports.stream().filter(HolderReport::getIsGrant).toList();
     if (grants.size() >= Roster.KEY_THRESHOLD) {
       return HolderReports.getEstablishedEpoch(grants);
@@ -223,7 +223,7 @@ public final class HolderCheckpoint implements CheckpointHolder {
         Reason.TOO_FEW_KEY_HOLDERS,
         "%d other key holders granted the claim; %d are required"
             .formatted(grants.size(), Roster.KEY_THRESHOLD));
-    return isReseed ? reports.stream().mapToLong(HolderReport::getEpoch).reduce(0, Math::max) : 0;
+    return isReseed ? reports.stream().mapToLong(HolderReport::getEpoch).reduce(minEpoch, Math::max) : 0;
   }
 
   @Override
