@@ -1,6 +1,5 @@
 package org.nareva.cli;
 
-import org.nareva.cli.operator.ReseedCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -22,6 +21,7 @@ import org.nareva.cli.node.KeyHolderCommand;
 import org.nareva.cli.node.SiteCommand;
 import org.nareva.cli.node.UpCommand;
 import org.nareva.cli.operator.ControlCommand;
+import org.nareva.cli.operator.ReseedCommand;
 import org.nareva.cli.operator.StatusCommand;
 import org.nareva.cli.simulate.SimulateCommand;
 import org.nareva.monitoring.JsonLogs;
@@ -64,7 +64,7 @@ import picocli.CommandLine.ParameterException;
       ControlCommand.Pause.class,
       ControlCommand.Resume.class,
       ControlCommand.Waive.class,
-ReseedCommand.class,
+      ReseedCommand.class,
       ControlCommand.Readmit.class
     },
     footer = {

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import org.nareva.aggregator.checkpoint.CheckpointClient;
 import org.nareva.aggregator.checkpoint.Epoch;
 import org.nareva.aggregator.state.CheckpointPolicy;
+import org.nareva.aggregator.state.CheckpointPolicy.PreparedVersion;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.GroupTransitions;
 import org.nareva.aggregator.state.RecoveryPolicy;
@@ -41,7 +42,6 @@ import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.Controls;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Version;
-import org.nareva.aggregator.state.CheckpointPolicy.PreparedVersion;
 
 /**
  * One seeded schedule of publications, backups and restores, on the real holders, client, policies
@@ -147,7 +147,8 @@ final class RestoreSchedule {
     switch (random.nextInt(60)) {
       case 0, 1, 2 -> backups.add(groups[index].state);
       case 3, 4, 5 -> {
-        groups[index] = new Group(random.nextBoolean() ? backups.getLast() : selectElement(backups));
+        groups[index] =
+            new Group(random.nextBoolean() ? backups.getLast() : selectElement(backups));
         incrementCounter(groups[index].state.getVersionsCount() == 0 ? "empty start" : "restore");
       }
       case 6 -> groups[index] = new Group(groups[index].state);
@@ -223,11 +224,14 @@ final class RestoreSchedule {
     List<ByteString> before = group.state.getVersionsList();
     if (!CheckpointPolicy.containsCheckpoint(group.state, certified)) {
       List<ByteString> records =
-          group.client.fetchRecords(certified, RecoveryPolicy.getFirstMissingNumber(group.state, certified));
+          group.client.fetchRecords(
+              certified, RecoveryPolicy.getFirstMissingNumber(group.state, certified));
       group.commitRecovery(
-          RecoveryCommand.newBuilder().setRestoreRecords(RestoreRecords.newBuilder().addAllRecords(records)));
+          RecoveryCommand.newBuilder()
+              .setRestoreRecords(RestoreRecords.newBuilder().addAllRecords(records)));
     }
-    group.commitRecovery(RecoveryCommand.newBuilder().setSetCertifiedCount(certified.getRecordCount()));
+    group.commitRecovery(
+        RecoveryCommand.newBuilder().setSetCertifiedCount(certified.getRecordCount()));
     if (!group.state.getVersionsList().containsAll(before)) {
       incrementCounter("unserved record discarded");
     }
@@ -245,14 +249,19 @@ final class RestoreSchedule {
     }
     Checkpoint certified = Certificates.getCheckpoint(group.certificate);
     FinishRecovery.Builder finish =
-        RecoveryPolicy.planFinish(group.state, certified, 0, false).setEpoch(group.epoch.number()).setTerm(group.term);
+        RecoveryPolicy.planFinish(group.state, certified, 0, false)
+            .setEpoch(group.epoch.number())
+            .setTerm(group.term);
     if (bug == Bug.IGNORE_CERTIFIED_CONTROLS) {
       finish.clearControls();
     }
     group.commitRecovery(RecoveryCommand.newBuilder().setFinish(finish));
     group.isConfirmed = true;
     Set<Long> listedNumbers = new HashSet<>();
-    group.state.getVersionsList().forEach(record -> listedNumbers.addAll(Rounds.parseVersion(record).getLostVersionsList()));
+    group
+        .state
+        .getVersionsList()
+        .forEach(record -> listedNumbers.addAll(Rounds.parseVersion(record).getLostVersionsList()));
     require(
         listedNumbers.containsAll(group.state.getRecovery().getMissingVersionsList()),
         "the chain does not list a lost version");
@@ -268,7 +277,8 @@ final class RestoreSchedule {
             .or(() -> CheckpointPolicy.findRecordToPrepare(state))
             .map(record -> prepareVersion(state, record));
     Optional<Checkpoint> next =
-        CheckpointPolicy.createCheckpoint(state, roster, base, prepared).filter(each -> !each.equals(group.stored));
+        CheckpointPolicy.createCheckpoint(state, roster, base, prepared)
+            .filter(each -> !each.equals(group.stored));
     if (next.isEmpty()) {
       return false;
     }
@@ -305,7 +315,8 @@ final class RestoreSchedule {
       Controls after = checkpoint.getControls();
       require(
           after.getEpoch() > before.getEpoch()
-              || (after.getEpoch() == before.getEpoch() && after.getRevision() >= before.getRevision()),
+              || (after.getEpoch() == before.getEpoch()
+                  && after.getRevision() >= before.getRevision()),
           "P5: a stored pause or resume is undone");
       lastStored = checkpoint;
     }
@@ -317,7 +328,10 @@ final class RestoreSchedule {
   private void markServed(Group group, Checkpoint checkpoint) {
     group.commitRecovery(
         RecoveryCommand.newBuilder()
-            .setSetServed(ServedPrefix.newBuilder().setEpoch(checkpoint.getEpoch()).setCount(checkpoint.getRecordCount())));
+            .setSetServed(
+                ServedPrefix.newBuilder()
+                    .setEpoch(checkpoint.getEpoch())
+                    .setCount(checkpoint.getRecordCount())));
     // A read by number needs no holder.
     recordServedChain(group.state.getVersionsList().subList(0, (int) checkpoint.getRecordCount()));
   }
@@ -328,7 +342,9 @@ final class RestoreSchedule {
       group.epoch = null;
     } else if (state.getVersionsCount() > 0 && holders.isLossy && random.nextInt(4) == 0) {
       group.commit(
-          Commands.forRound(0).setControl(ControlRequest.newBuilder().setSetPaused(state.getPauseCause().isEmpty())));
+          Commands.forRound(0)
+              .setControl(
+                  ControlRequest.newBuilder().setSetPaused(state.getPauseCause().isEmpty())));
     } else if (ServedVersions.mayExtendChain(state)) {
       ByteString id = ByteString.copyFromUtf8(Long.toString(random.nextLong()));
       Version.Builder version =
@@ -340,9 +356,13 @@ final class RestoreSchedule {
       if (state.getVersionsCount() == 0) {
         // Every replica computes the same version 0.
         version.clearRequestId().clearWeights();
-        group.commit(Commands.forRound(0).setInitialize(Initialize.newBuilder().setVersion(version.build().toByteString())));
+        group.commit(
+            Commands.forRound(0)
+                .setInitialize(Initialize.newBuilder().setVersion(version.build().toByteString())));
       } else {
-        version.setOrigin(Version.Origin.SUPPLIED).setPreviousHash(Hashes.compute(state.getVersionsList().getLast()));
+        version
+            .setOrigin(Version.Origin.SUPPLIED)
+            .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()));
         group.commit(Commands.forRound(0).setPublishModel(version.build().toByteString()));
       }
     }

@@ -1,5 +1,7 @@
 package org.nareva.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +12,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.nareva.config.Roster;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.nareva.simulation.RestoreSchedule.Bug;
 
 class RestoreSimulationTest {

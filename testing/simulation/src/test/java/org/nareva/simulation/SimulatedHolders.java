@@ -17,12 +17,12 @@ import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.nareva.aggregator.checkpoint.HolderCalls;
 import org.nareva.config.Member;
+import org.nareva.config.NodeConfig.Membership;
 import org.nareva.documents.CheckpointHolder;
 import org.nareva.keyholder.checkpoint.CheckpointStore;
 import org.nareva.keyholder.checkpoint.HolderCheckpoint;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Reason;
-import org.nareva.config.NodeConfig.Membership;
 
 /** The real holders' state machines on disks in memory, behind a network that loses and delays. */
 final class SimulatedHolders implements HolderCalls {
@@ -64,10 +64,12 @@ final class SimulatedHolders implements HolderCalls {
   /** Replaces the holder's process and its disk. */
   void startHolder(Member holder, Map<String, ByteString> disk) {
     var store = new MemoryStore(new HashMap<>(disk));
-    var membership = new Membership(federation.roster, holder, federation.identities.get(holder.id()));
+    var membership =
+        new Membership(federation.roster, holder, federation.identities.get(holder.id()));
     disks.put(holder.id(), store);
     try {
-      holders.put(holder.id(), new HolderCheckpoint(store, () -> membership, List.of(), false, random));
+      holders.put(
+          holder.id(), new HolderCheckpoint(store, () -> membership, List.of(), false, random));
     } catch (InvalidProtocolBufferException e) {
       throw new AssertionError(e);
     }
@@ -95,10 +97,12 @@ final class SimulatedHolders implements HolderCalls {
     for (Member member : shuffled) {
       callListener.run();
       boolean isLate = !replies.results().isEmpty() && isEnough.test(replies.results().values());
-      if (unreachableIds.contains(member.id()) || (isLossy && (isLate || random.nextInt(15) == 0))) {
+      if (unreachableIds.contains(member.id())
+          || (isLossy && (isLate || random.nextInt(15) == 0))) {
         replies.refusals().put(member.id(), new RefusedException(Reason.BUSY, "no answer"));
         if (random.nextInt(4) == 0) {
-          lateCalls.add(() -> callHolder(member, call, new Replies<>(new HashMap<>(), new HashMap<>())));
+          lateCalls.add(
+              () -> callHolder(member, call, new Replies<>(new HashMap<>(), new HashMap<>())));
         }
       } else {
         callHolder(member, call, replies);
@@ -107,7 +111,8 @@ final class SimulatedHolders implements HolderCalls {
     return replies;
   }
 
-  private <T> void callHolder(Member member, BiFunction<Member, CheckpointHolder, T> call, Replies<T> replies) {
+  private <T> void callHolder(
+      Member member, BiFunction<Member, CheckpointHolder, T> call, Replies<T> replies) {
     try {
       replies.results().put(member.id(), call.apply(member, holders.get(member.id())));
     } catch (RefusedException e) {

@@ -44,11 +44,13 @@ abstract class ControlCommand implements Callable<Integer> {
   }
 
   /** Throws unless the latest version is served after {@code completedStep}. */
-  static void awaitLatest(NodeConfig operator, ClientOptions options, String completedStep) throws InterruptedException {
+  static void awaitLatest(NodeConfig operator, ClientOptions options, String completedStep)
+      throws InterruptedException {
     try (GroupClient client = ClientOptions.openClient(operator)) {
       var _ = client.getVersion(OptionalLong.empty(), options.getTimeout());
     } catch (UnavailableException e) {
-      throw new IllegalStateException(completedStep + ", but the latest version is not served: " + e.getMessage(), e);
+      throw new IllegalStateException(
+          completedStep + ", but the latest version is not served: " + e.getMessage(), e);
     }
   }
 

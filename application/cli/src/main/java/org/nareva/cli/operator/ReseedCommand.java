@@ -19,13 +19,13 @@ import org.nareva.protocol.v1.ClaimRequest;
 import org.nareva.protocol.v1.HolderReport;
 import org.nareva.protocol.v1.ReseedOrder;
 import org.nareva.protocol.v1.Signed;
-import org.nareva.transport.Refusals;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Command;
 import org.nareva.transport.Channels;
+import org.nareva.transport.Refusals;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Signs a {@code ReseedOrder} for the empty key holders, and gives it to them. */
@@ -42,7 +42,11 @@ public final class ReseedCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
   @Mixin ClientOptions options;
 
-  @Option(names = "--root-key", required = true, paramLabel = "FILE", description = "The root's private key.")
+  @Option(
+      names = "--root-key",
+      required = true,
+      paramLabel = "FILE",
+      description = "The root's private key.")
   Path rootKeyFile;
 
   @Option(
@@ -57,11 +61,14 @@ public final class ReseedCommand implements Callable<Integer> {
     NodeConfig operator = options.loadOperatorConfig();
     Roster roster = operator.getRoster();
     if (!root.getPublicKey().equals(roster.getRootPublicKeys().getLast())) {
-      throw new IllegalArgumentException(rootKeyFile + " is not the root key of roster " + roster.getVersion());
+      throw new IllegalArgumentException(
+          rootKeyFile + " is not the root key of roster " + roster.getVersion());
     }
     List<String> holderIds = roster.getKeyHolders().stream().map(Member::id).toList();
-    if (!holderIds.containsAll(omittedIds) || omittedIds.size() > Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD) {
-      throw new IllegalArgumentException("--without is " + omittedIds + "; it must be at most 2 of " + holderIds);
+    if (!holderIds.containsAll(omittedIds)
+        || omittedIds.size() > Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD) {
+      throw new IllegalArgumentException(
+          "--without is " + omittedIds + "; it must be at most 2 of " + holderIds);
     }
     ReseedOrder.Builder order = ReseedOrder.newBuilder().setFederation(roster.getFederation());
     List<Member> emptyHolders = new ArrayList<>();
@@ -70,7 +77,9 @@ public final class ReseedCommand implements Callable<Integer> {
         continue;
       }
       HolderReport report =
-          HolderReports.getReport(callHolder(operator, holder, stub -> stub.claimEpoch(ClaimRequest.getDefaultInstance())));
+          HolderReports.getReport(
+              callHolder(
+                  operator, holder, stub -> stub.claimEpoch(ClaimRequest.getDefaultInstance())));
       if (HolderReports.isEmpty(report)) {
         emptyHolders.add(holder);
         order.addJoinNonces(report.getJoinNonce());
@@ -80,26 +89,37 @@ public final class ReseedCommand implements Callable<Integer> {
     }
     if (order.getSourceIdsCount() >= Roster.KEY_THRESHOLD) {
       throw new IllegalStateException(
-          order.getSourceIdsCount() + " key holders have their data, so the others catch up without a reseed");
+          order.getSourceIdsCount()
+              + " key holders have their data, so the others catch up without a reseed");
     }
     Signed document = root.signDocument(HolderReports.RESEED_DOMAIN, order.build().toByteString());
     for (Member holder : emptyHolders) {
       var _ = callHolder(operator, holder, stub -> stub.allowReseed(document));
     }
     ControlCommand.awaitLatest(operator, options, "the key holders store the order");
-    spec.commandLine().getOut().println("Reseeded " + String.join(", ", Lists.transform(emptyHolders, Member::id)) + ".");
+    spec.commandLine()
+        .getOut()
+        .println("Reseeded " + String.join(", ", Lists.transform(emptyHolders, Member::id)) + ".");
     return ExitCode.OK;
   }
 
   private <T> T callHolder(
-      NodeConfig operator, Member holder, Function<CheckpointsGrpc.CheckpointsBlockingStub, T> call) {
+      NodeConfig operator,
+      Member holder,
+      Function<CheckpointsGrpc.CheckpointsBlockingStub, T> call) {
     ManagedChannel channel = Channels.open(operator, holder);
     try {
-      return call.apply(CheckpointsGrpc.newBlockingStub(channel).withDeadlineAfter(options.getTimeout()));
+      return call.apply(
+          CheckpointsGrpc.newBlockingStub(channel).withDeadlineAfter(options.getTimeout()));
     } catch (StatusRuntimeException e) {
       throw new IllegalStateException(
           "%s failed with %s; start it and repeat this command, or add --without %s"
-              .formatted(holder.id(), Refusals.find(e).map(Throwable::getMessage).orElse(e.getStatus().getCode().name()), holder.id()),
+              .formatted(
+                  holder.id(),
+                  Refusals.find(e)
+                      .map(Throwable::getMessage)
+                      .orElse(e.getStatus().getCode().name()),
+                  holder.id()),
           e);
     } finally {
       channel.shutdownNow();

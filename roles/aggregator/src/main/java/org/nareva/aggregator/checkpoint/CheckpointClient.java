@@ -121,7 +121,8 @@ public final class CheckpointClient {
   public void seedHolders(long minEpoch) throws InterruptedException {
     ByteString claim = createClaim(0, fetchReports());
     Replies<HolderReply> replies = sendClaim(claim, List.of(), List.of());
-    joinEmptyHolders(claim, replies, selectValidReplies(replies), minEpoch); }
+    joinEmptyHolders(claim, replies, selectValidReplies(replies), minEpoch);
+  }
 
   /** Returns once 5 holders have merged {@code value} into their section {@code name}. */
   public void storeSection(Epoch epoch, String name, ByteString value) throws InterruptedException {
@@ -330,7 +331,12 @@ public final class CheckpointClient {
     var _ =
         fetchRecords(
             Certificates.getCheckpoint(HolderReports.selectHighestCertificate(sources)), 0);
-    JoinRequest request = JoinRequest.newBuilder().setClaim(claim).addAllReplies(sources).setMinEpoch(minEpoch).build();
+    JoinRequest request =
+        JoinRequest.newBuilder()
+            .setClaim(claim)
+            .addAllReplies(sources)
+            .setMinEpoch(minEpoch)
+            .build();
     var _ =
         calls.callAll(
             emptyHolders,

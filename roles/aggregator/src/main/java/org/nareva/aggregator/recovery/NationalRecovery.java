@@ -82,7 +82,7 @@ public final class NationalRecovery {
     }
     awaitRosterCommit();
     adoptCertifiedRecords(certified);
- seeding.adoptRegionalRecords(certified);
+    seeding.adoptRegionalRecords(certified);
     invalidVersions.discardRejected();
     // A replica that has been running has repaired its files, or asks its peers when it needs one.
     boolean checksFiles = isRestart || replica.getState().getRecovery().getInProgress();
@@ -149,9 +149,12 @@ public final class NationalRecovery {
               .formatted(certified.getRecordCount(), servedCount));
       restoreRecords(
           replica,
-          holders.fetchRecords(certified, RecoveryPolicy.getFirstMissingNumber(replica.getState(), certified)));
+          holders.fetchRecords(
+              certified, RecoveryPolicy.getFirstMissingNumber(replica.getState(), certified)));
     }
-    replica.commit(Commands.createRecovery(RecoveryCommand.newBuilder().setSetCertifiedCount(certified.getRecordCount())));
+    replica.commit(
+        Commands.createRecovery(
+            RecoveryCommand.newBuilder().setSetCertifiedCount(certified.getRecordCount())));
   }
 
   static void restoreRecords(LocalReplica replica, List<ByteString> records)

@@ -1,6 +1,5 @@
 package org.nareva.aggregator.recovery;
 
-import org.nareva.protocol.v1.Checkpoint;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Collection;
@@ -33,6 +32,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.ChainHead;
 import org.nareva.protocol.v1.ChainPage;
 import org.nareva.protocol.v1.ChainPageRequest;
+import org.nareva.protocol.v1.Checkpoint;
 import org.nareva.protocol.v1.CopiesGrpc;
 import org.nareva.protocol.v1.HolderReport;
 import org.nareva.protocol.v1.Reason;
@@ -52,9 +52,9 @@ final class Seeding {
   private final RegionClients regions;
 
   /** Whether this replica has seeded holders, and not asked the regions since. */
- private volatile boolean hasSeeded;
+  private volatile boolean hasSeeded;
 
- Seeding(LocalReplica replica, CheckpointClient holders, RegionClients regions) {
+  Seeding(LocalReplica replica, CheckpointClient holders, RegionClients regions) {
     this.replica = replica;
     this.holders = holders;
     this.regions = regions;
@@ -74,7 +74,7 @@ final class Seeding {
             || (HolderReports.isUnseeded(reports) && precedesFirstCertificate(reports));
     if (isSeedable) {
       holders.seedHolders(replica.getState().getRecovery().getEpoch());
- hasSeeded = true;
+      hasSeeded = true;
     } else if (emptyIds.size() > Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD
         && reports.size() >= Roster.KEY_THRESHOLD) {
       throw new RefusedException(
@@ -101,7 +101,10 @@ final class Seeding {
                 >= Roster.KEY_THRESHOLD);
   }
 
-  /** After a seeding, adopts the longest chain of the highest generation that extends the served records. */
+  /**
+   * After a seeding, adopts the longest chain of the highest generation that extends the served
+   * records.
+   */
   void adoptRegionalRecords(Checkpoint certified) throws InterruptedException {
     if (certified.getRecordCount() > 0 && !hasSeeded) {
       return;
@@ -125,15 +128,18 @@ final class Seeding {
         selected = page;
       }
     }
-    if (served.size() + selected.getRecordsCount() > Math.max(served.size(), certified.getRecordCount())) {
+    if (served.size() + selected.getRecordsCount()
+        > Math.max(served.size(), certified.getRecordCount())) {
       NationalRecovery.restoreRecords(replica, selected.getRecordsList());
       ChainHead.Builder head =
           ChainHead.newBuilder()
-              .setVersion(selected.getHead().toBuilder().setRosterVersion(replica.getRoster().getVersion()))
+              .setVersion(
+                  selected.getHead().toBuilder().setRosterVersion(replica.getRoster().getVersion()))
               .setRoster(Rosters.getLast(replica.getState()).getFile());
       replica.commit(
           Commands.createRecovery(
-              RecoveryCommand.newBuilder().setRestoreRecords(RestoreRecords.newBuilder().setHead(head))));
+              RecoveryCommand.newBuilder()
+                  .setRestoreRecords(RestoreRecords.newBuilder().setHead(head))));
     }
     hasSeeded = false;
   }

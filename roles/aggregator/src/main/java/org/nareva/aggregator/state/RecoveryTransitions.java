@@ -99,7 +99,9 @@ public final class RecoveryTransitions {
             && RecordChains.isAttached(state.getVersionsList(), records),
         "the recovered records conflict with those that this group has served");
     GroupState.Builder next = truncateChain(state, firstNumber).toBuilder().addAllVersions(records);
-    next.getRecoveryBuilder().setRecoveredCount(count).addAllMissingVersions(LongStream.range(firstNumber, count).boxed().toList());
+    next.getRecoveryBuilder()
+        .setRecoveredCount(count)
+        .addAllMissingVersions(LongStream.range(firstNumber, count).boxed().toList());
     return next.build();
   }
 
@@ -108,11 +110,14 @@ public final class RecoveryTransitions {
    * records were never served, and no replica can endorse them, so they are discarded.
    */
   private static GroupState setCertifiedCount(GroupState state, long certifiedCount) {
-    requireCurrent(certifiedCount >= 0 && certifiedCount <= state.getVersionsCount(), "the group lacks certified records");
-    RecoveryState.Builder recovery = state.getRecovery().toBuilder().setCertifiedCount(certifiedCount);
+    requireCurrent(
+        certifiedCount >= 0 && certifiedCount <= state.getVersionsCount(),
+        "the group lacks certified records");
+    RecoveryState.Builder recovery =
+        state.getRecovery().toBuilder().setCertifiedCount(certifiedCount);
     long count = Math.max(certifiedCount, recovery.getServed().getCount());
     GroupState next = setRecovery(state, recovery);
- return recovery.getRecoveredCount() > count ? truncateChain(next, count) : next;
+    return recovery.getRecoveredCount() > count ? truncateChain(next, count) : next;
   }
 
   /** Discards the records from {@code count} on, as a step of a recovery. */
@@ -127,7 +132,10 @@ public final class RecoveryTransitions {
                 .setRecoveredCount(Math.min(count, recovery.getRecoveredCount()))
                 .setCertifiedCount(Math.min(count, recovery.getCertifiedCount()))
                 .clearMissingVersions()
-                .addAllMissingVersions(recovery.getMissingVersionsList().stream().filter(number -> number < count).toList()))
+                .addAllMissingVersions(
+                    recovery.getMissingVersionsList().stream()
+                        .filter(number -> number < count)
+                        .toList()))
         .build();
   }
 

@@ -223,7 +223,9 @@ public final class HolderCheckpoint implements CheckpointHolder {
         Reason.TOO_FEW_KEY_HOLDERS,
         "%d other key holders granted the claim; %d are required"
             .formatted(grants.size(), Roster.KEY_THRESHOLD));
-    return isReseed ? reports.stream().mapToLong(HolderReport::getEpoch).reduce(minEpoch, Math::max) : 0;
+    return isReseed
+        ? reports.stream().mapToLong(HolderReport::getEpoch).reduce(minEpoch, Math::max)
+        : 0;
   }
 
   @Override
