@@ -35,6 +35,8 @@ enum Rule {
   LATEST_UNAVAILABLE("P8"),
   FALSE_CHARGE("P9"),
   FUTILE_RELEASE("P9"),
+  UNGRANTED_RELEASE("P9"),
+  UNTRIED_RELEASE("P9"),
   INCOMPLETE_HISTORY("history");
 
   private final String promise;
