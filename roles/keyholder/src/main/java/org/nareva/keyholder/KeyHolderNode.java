@@ -1,6 +1,5 @@
 package org.nareva.keyholder;
 
-import org.nareva.keyholder.checkpoint.WatermarkSection;
 import io.grpc.BindableService;
 import io.grpc.ServerInterceptor;
 import java.io.IOException;
@@ -18,6 +17,7 @@ import org.nareva.keyholder.checkpoint.CheckpointFile;
 import org.nareva.keyholder.checkpoint.CheckpointSection;
 import org.nareva.keyholder.checkpoint.CheckpointService;
 import org.nareva.keyholder.checkpoint.HolderCheckpoint;
+import org.nareva.keyholder.checkpoint.WatermarkSection;
 import org.nareva.transport.RpcServer;
 
 /** A running key holder. It stores no secret, so closing it loses the round in progress. */

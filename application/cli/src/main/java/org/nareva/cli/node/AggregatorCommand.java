@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.nareva.aggregator.AggregatorNode;
 import org.nareva.aggregator.AggregatorOptions;
 import org.nareva.config.NodeConfig;
@@ -14,7 +12,6 @@ import org.nareva.monitoring.Monitor;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.RoundView;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "aggregator", description = "Run a regional or national replica.")

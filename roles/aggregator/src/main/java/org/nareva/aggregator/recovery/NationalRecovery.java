@@ -1,6 +1,5 @@
 package org.nareva.aggregator.recovery;
 
-import org.nareva.aggregator.watermarks.NationalWatermarks;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,6 +23,7 @@ import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.RecoveryCommand;
 import org.nareva.aggregator.v1.RestoreRecords;
 import org.nareva.aggregator.versions.FileRepair;
+import org.nareva.aggregator.watermarks.NationalWatermarks;
 import org.nareva.client.Blobs;
 import org.nareva.config.Roster;
 import org.nareva.documents.Certificates;

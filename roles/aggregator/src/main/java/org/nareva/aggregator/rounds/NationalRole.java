@@ -1,6 +1,5 @@
 package org.nareva.aggregator.rounds;
 
-import org.nareva.aggregator.watermarks.NationalWatermarks;
 import io.grpc.BindableService;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -55,6 +54,7 @@ import org.nareva.aggregator.versions.ModelPublisher;
 import org.nareva.aggregator.versions.NationalFileSource;
 import org.nareva.aggregator.versions.VersionDeriver;
 import org.nareva.aggregator.versions.VersionWriter;
+import org.nareva.aggregator.watermarks.NationalWatermarks;
 import org.nareva.config.Member;
 import org.nareva.config.Role;
 import org.nareva.config.Roster;

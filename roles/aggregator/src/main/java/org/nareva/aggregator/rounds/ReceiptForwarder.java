@@ -1,13 +1,8 @@
 package org.nareva.aggregator.rounds;
 
-import org.nareva.aggregator.watermarks.NationalWatermarks;
-import org.nareva.aggregator.watermarks.RegisterCall;
-import org.nareva.replication.NotLeaderException;
-import org.nareva.replication.Watermarks;
-import java.io.IOException;
 import com.google.common.collect.Lists;
+import java.io.IOException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -15,14 +10,17 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.GroupCommit;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.watermarks.NationalWatermarks;
+import org.nareva.aggregator.watermarks.RegisterCall;
 import org.nareva.client.GroupClient;
-import org.nareva.client.UnavailableException;
 import org.nareva.config.Member;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReceiptBatch;
 import org.nareva.protocol.v1.ReceiptBatchReply;
+import org.nareva.replication.NotLeaderException;
+import org.nareva.replication.Watermarks;
 
 /** Has the national tier record a region's acceptances and watermark, in batches. Thread-safe. */
 final class ReceiptForwarder {
@@ -50,13 +48,15 @@ final class ReceiptForwarder {
     return commits.submit(siteId);
   }
 
-  private List<String> sendBatch(long number, List<String> siteIds)
-      throws InterruptedException {
+  private List<String> sendBatch(long number, List<String> siteIds) throws InterruptedException {
     var batch = ReceiptBatch.newBuilder().setRound(number).addAllSiteIds(siteIds);
     RegisterCall carrier =
         request ->
             national
-                .callLeader(AggregatorGrpc.getRecordReceiptsMethod(), batch.setRegister(request).build(), TIMEOUT)
+                .callLeader(
+                    AggregatorGrpc.getRecordReceiptsMethod(),
+                    batch.setRegister(request).build(),
+                    TIMEOUT)
                 .getRegister();
     try {
       watermarks.storeWith(carrier);
@@ -75,6 +75,8 @@ final class ReceiptForwarder {
           Reason.NOT_FOUND, "the batch names a site outside region " + regionId);
     }
     replica.commit(Commands.forChild(batch.getRound(), regionId).setRecordReceipts(batch).build());
-    return ReceiptBatchReply.newBuilder().setRegister(NationalWatermarks.readRegister(replica, regionId)).build();
+    return ReceiptBatchReply.newBuilder()
+        .setRegister(NationalWatermarks.readRegister(replica, regionId))
+        .build();
   }
 }

@@ -1,7 +1,5 @@
 package org.nareva.aggregator.rounds;
 
-import org.nareva.protocol.v1.WatermarkRegistersGrpc;
-import org.nareva.aggregator.watermarks.RegisterCall;
 import com.google.common.collect.Sets;
 import io.grpc.BindableService;
 import java.io.IOException;
@@ -37,6 +35,7 @@ import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.WastedRounds;
 import org.nareva.aggregator.versions.RegionalVersions;
+import org.nareva.aggregator.watermarks.RegisterCall;
 import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.client.RoundSubscription;
@@ -56,6 +55,7 @@ import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.SpendRecord;
+import org.nareva.protocol.v1.WatermarkRegistersGrpc;
 import org.nareva.replication.PayloadWriter;
 import org.nareva.storage.BlobId;
 
@@ -100,7 +100,9 @@ public final class RegionalRole implements TierRole {
     national = new GroupClient(replica.config, Roster.NATIONAL_GROUP, List.of());
     subscription = new RoundSubscription(replica.config, national, () -> {});
     RegisterCall watermarkStore =
-        request -> national.callLeader(WatermarkRegistersGrpc.getUpdateRegisterMethod(), request, WATERMARK_TIMEOUT);
+        request ->
+            national.callLeader(
+                WatermarkRegistersGrpc.getUpdateRegisterMethod(), request, WATERMARK_TIMEOUT);
     replica.group.getWatermarks().setStore(watermarkStore);
     headers = new HeaderForwarder(batch -> national.recordHeaders(batch, SPEND_TIMEOUT));
     copier = new VersionFileCopier(replica, national, () -> subscription.getView());

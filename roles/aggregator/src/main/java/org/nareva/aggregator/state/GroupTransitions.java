@@ -85,8 +85,10 @@ public final class GroupTransitions {
       case BAR_SITE -> barSite(state, command.getBarSite());
       case SUSPEND_SITE -> Suspensions.suspendSite(state, round, command.getSuspendSite());
       case UPDATE_WATERMARK ->
-          WatermarkTransitions.updateRegister(state, command.getChildId(), command.getUpdateWatermark());
-      case RECORD_LOSS_EPOCH -> WatermarkTransitions.recordLoss(state, command.getRecordLossEpoch());
+          WatermarkTransitions.updateRegister(
+              state, command.getChildId(), command.getUpdateWatermark());
+      case RECORD_LOSS_EPOCH ->
+          WatermarkTransitions.recordLoss(state, command.getRecordLossEpoch());
       case CONTROL -> OperatorTransitions.applyControl(state, command.getControl());
       case PUBLISH_MODEL -> OperatorTransitions.publishModel(state, command.getPublishModel());
       case ADD_ROSTER -> Rosters.addRoster(state, command.getAddRoster());

@@ -1,8 +1,8 @@
 package org.nareva.aggregator.state;
 
-import org.nareva.aggregator.v1.Command;
 import java.util.Collection;
 import java.util.List;
+import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.WatermarkState;
 import org.nareva.config.Roster;
@@ -50,7 +50,9 @@ public final class WatermarkTransitions {
   static GroupState recordLoss(GroupState state, long epoch) {
     return epoch <= state.getWatermarks().getLossEpoch()
         ? state
-        : state.toBuilder().setWatermarks(WatermarkState.newBuilder().setLossEpoch(epoch).setHasLostEntries(true)).build();
+        : state.toBuilder()
+            .setWatermarks(WatermarkState.newBuilder().setLossEpoch(epoch).setHasLostEntries(true))
+            .build();
   }
 
   /** Returns the key holders' {@code replies} that have accepted {@code request}. */

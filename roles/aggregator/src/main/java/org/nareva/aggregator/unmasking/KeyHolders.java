@@ -1,14 +1,11 @@
 package org.nareva.aggregator.unmasking;
 
-import org.nareva.aggregator.state.WatermarkTransitions;
-import org.nareva.protocol.v1.WatermarkRegistersGrpc;
-import org.nareva.protocol.v1.WatermarkRegister;
-import io.grpc.stub.ClientCalls;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ClientCalls;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,6 +26,7 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.nareva.aggregator.state.ShareVerdict;
+import org.nareva.aggregator.state.WatermarkTransitions;
 import org.nareva.client.RosterRecovery;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
@@ -48,6 +46,8 @@ import org.nareva.protocol.v1.RoundKeyRequest;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.ShareDelivery;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.WatermarkRegister;
+import org.nareva.protocol.v1.WatermarkRegistersGrpc;
 import org.nareva.transport.Channels;
 import org.nareva.transport.Refusals;
 
@@ -147,7 +147,8 @@ public final class KeyHolders implements AutoCloseable {
     List<Member> holders = config.getRoster().getKeyHolders();
     return callAll(
         holders.size(),
-        replies -> WatermarkTransitions.selectGrants(request, replies).size() >= Roster.KEY_THRESHOLD,
+        replies ->
+            WatermarkTransitions.selectGrants(request, replies).size() >= Roster.KEY_THRESHOLD,
         Duration.ZERO,
         index ->
             call(

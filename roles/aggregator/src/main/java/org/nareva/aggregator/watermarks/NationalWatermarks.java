@@ -1,6 +1,5 @@
 package org.nareva.aggregator.watermarks;
 
-import org.nareva.replication.NotLeaderException;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.WatermarkRegister;
 import org.nareva.protocol.v1.WatermarkRegistersGrpc;
+import org.nareva.replication.NotLeaderException;
 import org.nareva.transport.Callers;
 
 /** Stores the regions' watermarks in the national log, and that log's own at the key holders. */

@@ -1,12 +1,12 @@
 package org.nareva.aggregator.watermarks;
 
-import org.nareva.protocol.v1.Reason;
-import org.nareva.replication.NotLeaderException;
 import java.io.IOException;
 import org.nareva.client.UnavailableException;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RecoveryWatermark;
 import org.nareva.protocol.v1.WatermarkRegister;
+import org.nareva.replication.NotLeaderException;
 import org.nareva.replication.WatermarkStore;
 
 /** A {@link WatermarkStore} in the protocol's terms. */
