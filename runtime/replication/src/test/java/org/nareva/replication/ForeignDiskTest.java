@@ -163,6 +163,31 @@ class ForeignDiskTest {
     }
   }
 
+  @Test
+  void foreignDiskAndEmptyDiskDoNotReplaceAbsentReplica() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node returned = cluster.nodes.getFirst();
+      Node current = cluster.nodes.getLast();
+      returned.backUpDisk();
+      wipeDisks(cluster);
+      startHistory(cluster, "rebuilt");
+      current.stop();
+      for (Node node : cluster.getOthers(current)) {
+        node.wipeDisk();
+      }
+      returned.rollBackDisk();
+      for (Node node : cluster.getOthers(current)) {
+        node.start();
+      }
+
+      TestCluster.assertRemainsTrue(
+          () -> cluster.findLeader().isEmpty(), TestCluster.ELECTION_WINDOW);
+      current.start();
+      // With a mark, the foreign disk would count as the current history.
+      assertThat(awaitRefusal(returned)).contains(returned.id);
+    }
+  }
+
   private static void wipeDisks(TestCluster cluster) throws Exception {
     for (Node node : cluster.nodes) {
       node.wipeDisk();

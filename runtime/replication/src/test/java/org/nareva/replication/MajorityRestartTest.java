@@ -1,5 +1,7 @@
 package org.nareva.replication;
 
+import org.nareva.replication.TestWatermarkStore.PlantedBug;
+import org.junit.jupiter.params.provider.EnumSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -95,9 +97,11 @@ class MajorityRestartTest {
     }
   }
 
-  @Test
-  void isolatedLeaderConfirmsNothingThatNewEpochHasDropped() throws Exception {
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "ACCEPTS_ENDED_TERM"})
+  void isolatedLeaderConfirmsDroppedEntryOnlyWithPlantedBug(PlantedBug bug) throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      cluster.store.bug = bug;
       Node leader = cluster.awaitLeader();
       Node rolledBack = cluster.getOthers(leader).getFirst();
       Node lagging = cluster.getOthers(leader).getLast();
@@ -130,7 +134,7 @@ class MajorityRestartTest {
       cluster.awaitLeader(leader).propose("later").get();
 
       mayArrive.countDown();
-      assertThatThrownBy(confirmation::get).hasCauseInstanceOf(NotLeaderException.class);
+      assertThat(confirmation.exceptionally(_ -> false).get()).isEqualTo(bug != PlantedBug.NONE);
       leader.setIsolated(false);
       assertThatThrownBy(leader.group.getTermination()::get).hasMessageContaining("lacks an entry");
       leader.stop();

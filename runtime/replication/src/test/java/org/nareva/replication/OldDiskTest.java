@@ -98,6 +98,26 @@ class OldDiskTest {
     }
   }
 
+  /** The negative control of the previous test. */
+  @Test
+  void outdatedWatermarkLosesEntryWhoseOnlyCopyIsDown() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      cluster.store.bug = TestWatermarkStore.PlantedBug.KEEPS_FIRST_WATERMARK;
+      Node witness = cluster.nodes.getFirst();
+      Node third = cluster.nodes.getLast();
+      witness.backUpDisk();
+      Node holder = commitWithoutThirdReplica(cluster, witness, third);
+      witness.rollBackDisk();
+      witness.start();
+      third.start();
+
+      assertThat(cluster.commit("later").state.getCommands()).doesNotContain("saved");
+      holder.start();
+      waitUntil(() -> holder.group.findRefusal().isPresent() || holder.group.isReady());
+      assertThat(holder.group.findRefusal().orElseThrow()).contains(holder.id, "another history");
+    }
+  }
+
   @Test
   void rolledBackFollowerCatchesUpUnderIdleLeaderWithHigherMatchIndex() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {

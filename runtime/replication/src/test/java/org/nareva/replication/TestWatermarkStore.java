@@ -6,6 +6,13 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A register in memory, which outlives the replicas. */
 final class TestWatermarkStore implements WatermarkStore {
+  enum PlantedBug {
+    NONE,
+    KEEPS_FIRST_WATERMARK,
+    ACCEPTS_ENDED_TERM
+  }
+
+  volatile PlantedBug bug = PlantedBug.NONE;
   final List<Long> lossEpochs = new CopyOnWriteArrayList<>();
   volatile boolean isAvailable = true;
   private Register value = Register.EMPTY;
@@ -20,11 +27,11 @@ final class TestWatermarkStore implements WatermarkStore {
       Watermark offered = request.watermark();
       boolean isLater =
           stored == null
-              || (offered != null
+              || (offered != null && bug != PlantedBug.KEEPS_FIRST_WATERMARK
                   && (offered.term() > stored.term() || offered.index() > stored.index()));
       value = new Register(request.term(), request.ownerId(), isLater ? offered : stored);
     }
-    return value;
+    return bug == PlantedBug.ACCEPTS_ENDED_TERM && request.watermark() != null ? request : value;
   }
 
   @Override

@@ -258,8 +258,8 @@ public record FederationStatus(
   }
 
   /**
-   * The others must be a connected majority, and the start-up fence needs an answer from each of
-   * them.
+   * The others must be a connected majority. All must answer, or the start would also depend on the
+   * tier above.
    */
   private static Replica createReplica(Member member, List<Member> group, NodeStatuses replies) {
     Map<String, ReplicaStatus> replicas = replies.replicas();
