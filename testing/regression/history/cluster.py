@@ -93,6 +93,8 @@ class Node:
                 return
             if self.metrics_port:
                 options += ("--metrics", str(self.metrics_port))
+            if self.command == "site" and len(self.directories) > 1:
+                options += ("--shared-cores",)
             log.write(f"=== start at {self.cluster.get_time()} {options}\n".encode())
             log.flush()
             self.process = subprocess.Popen(

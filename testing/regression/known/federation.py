@@ -113,6 +113,8 @@ class Federation:
         for name in names:
             role = "site" if name in self.site_groups else "keyholder" if "keyholder" in name else "aggregator"
             directories = [self.get_node_directory(node_id) for node_id in self.site_groups.get(name, [name])]
+            if len(directories) > 1:
+                directories.append("--shared-cores")
             with open(self.work_directory / "logs" / f"{name}.log", "a") as log_file:
                 self.processes[name] = subprocess.Popen(
                     [self.executable, role, *directories, *options],

@@ -94,9 +94,10 @@ class Federation:
         """Starts one process for `node_ids`, and registers it under the first id."""
         name = node_ids[0]
         role = "site" if "-site-" in name else "keyholder" if "keyholder" in name else "aggregator"
+        options = ["--shared-cores"] if role == "site" and len(node_ids) > 1 else []
         with open(self.work_directory / f"{name}.log", "a") as log:
             self.processes[name] = subprocess.Popen(
-                [*prefix, self.product / "bin/nareva", role, *map(self.get_node, node_ids)],
+                [*prefix, self.product / "bin/nareva", role, *map(self.get_node, node_ids), *options],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,

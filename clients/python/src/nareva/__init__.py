@@ -3,7 +3,12 @@
 import importlib
 from typing import TYPE_CHECKING
 
-from nareva.patients import compute_patient_updates, read_patients, run_patient_trainer
+from nareva.patients import (
+    compute_patient_updates,
+    map_patients,
+    read_patients,
+    run_patient_trainer,
+)
 from nareva.trainer import TrainingTask, Weights, run_trainer, save_weights
 
 __all__ = [
@@ -15,6 +20,7 @@ __all__ = [
     "VersionNotFoundError",
     "Weights",
     "compute_patient_updates",
+    "map_patients",
     "read_patients",
     "run_patient_trainer",
     "run_trainer",

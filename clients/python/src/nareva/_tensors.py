@@ -16,8 +16,6 @@ import numpy as np
 import safetensors.numpy
 from numpy.typing import ArrayLike, NDArray
 
-from nareva._state import is_parameter
-
 Weights = dict[str, NDArray[np.float32]]
 
 _TIED_WEIGHTS_KEY = "tied_weights"
@@ -118,7 +116,7 @@ def _find_untrained(weights: Mapping[str, Any], is_module: bool) -> set[str]:
         return names
     has_gradient = any(getattr(tensor, "requires_grad", False) for tensor in weights.values())
     # In a mapping, a buffer cannot be distinguished from a detached parameter.
-    parameter_names = {name for name in names if has_gradient and is_parameter(weights[name])}
+    parameter_names = {name for name in names if has_gradient and _is_parameter(weights[name])}
     if names != parameter_names:
         warnings.warn(
             "state_dict() does not show which tensors are trained, so its tensors, except running"
@@ -126,6 +124,10 @@ def _find_untrained(weights: Mapping[str, Any], is_module: bool) -> set[str]:
             stacklevel=4,
         )
     return parameter_names
+
+
+def _is_parameter(value: Any) -> bool:
+    return any(base.__name__ == "Parameter" for base in type(value).__mro__)
 
 
 def _find_ties(weights: Mapping[str, ArrayLike], names: Collection[str]) -> dict[str, str]:

@@ -1,9 +1,7 @@
 """Trainers for the patient unit: one clipped update for each patient, summed."""
 
-import copy
 import os
 import sys
-import traceback
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
@@ -12,12 +10,12 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from safetensors.numpy import save_file
 
+from nareva._isolation import map_patients
 from nareva._records import read_patient_rows
-from nareva._state import StateSnapshot
 from nareva._tensors import convert_tensor
 from nareva.trainer import TrainingTask, get_variable, load_task
 
-__all__ = ["compute_patient_updates", "read_patients", "run_patient_trainer"]
+__all__ = ["compute_patient_updates", "map_patients", "read_patients", "run_patient_trainer"]
 
 Patient = TypeVar("Patient")
 
@@ -36,9 +34,10 @@ def run_patient_trainer(
     """Clip each update that train yields to the federation's clip_norm, and send their sum.
 
     train yields exactly one change of the weights for each patient, such as the negative gradient
-    of the loss over that patient's rows. It must not depend on any other patient. An omitted
-    tensor is unchanged, and an update with NaN or infinity counts as zero. Tied names that have the
-    same change count once. Different changes are partial gradients, and are added.
+    of the loss over that patient's rows. It must not depend on any other patient, so compute it
+    in map_patients or compute_patient_updates. An omitted tensor is unchanged, and an update with
+    NaN or infinity counts as zero. Tied names that have the same change count once. Different
+    changes are partial gradients, and are added.
     """
     if get_variable("NAREVA_UNIT") != "patient":
         raise RuntimeError('run_patient_trainer needs privacy.unit = "patient"; use run_trainer')
@@ -98,40 +97,31 @@ def read_patients(
 
 
 def compute_patient_updates(
-    network: Any, patients: Iterable[Patient], compute_loss: Callable[[Patient], Any]
+    network: Any,
+    patients: Iterable[Patient],
+    compute_loss: Callable[[Patient], Any],
+    *,
+    worker_count: int | None = None,
 ) -> Iterator[dict[str, Any]]:
     """Yield the negative gradient of compute_loss(patient) in a PyTorch module's parameters.
 
-    Each patient gets the module in evaluation mode and with its initial state_dict, buffers and
-    attributes at any depth, so that no update depends on another. A patient whose loss raises an
-    exception is logged and skipped.
+    The module must be on the CPU, and is put in evaluation mode. Each patient gets its own copy of
+    the process from map_patients, which describes worker_count and failures.
     """
+    if any(getattr(parameter, "is_cuda", False) for _, parameter in network.named_parameters()):
+        raise ValueError("network must be on the CPU, because a forked process cannot use CUDA")
     network.eval()
-    initial_state = copy.deepcopy(network.state_dict())
-    snapshot = StateSnapshot(network.modules())
+    network.zero_grad(set_to_none=True)
 
-    def restore_network() -> None:
-        snapshot.restore_state()
-        # A forward pass can modify the state in evaluation mode too, as Embedding's max_norm does.
-        network.load_state_dict(initial_state)
-        network.zero_grad(set_to_none=True)
+    def compute_update(patient: Patient) -> dict[str, Any]:
+        compute_loss(patient).backward()
+        return {
+            name: -parameter.grad
+            for name, parameter in network.named_parameters()
+            if parameter.grad is not None
+        }
 
-    for patient in patients:
-        restore_network()  # The caller, or the source of patients, may have used the module.
-        try:
-            compute_loss(patient).backward()
-            update = {
-                name: -parameter.grad
-                for name, parameter in network.named_parameters()
-                if parameter.grad is not None
-            }
-        except Exception:  # noqa: BLE001 - No patient may decide whether the site takes part.
-            traceback.print_exc()
-            continue
-        finally:
-            # Before the yield, since the caller need not finish this generator.
-            restore_network()
-        yield update
+    return map_patients(compute_update, patients, worker_count=worker_count)
 
 
 def _merge_tied_tensors(

@@ -1,5 +1,6 @@
 package org.nareva.tensors;
 
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -67,6 +68,14 @@ public final class Safetensors {
     try (InputStream input = Files.newInputStream(file)) {
       return createFloatLayout(SafetensorsHeader.read(input, Files.size(file)));
     }
+  }
+
+  /** As {@link #readLayout}, from a stream of {@code size} bytes, whose position it restores. */
+  public static TensorLayout peekLayout(BufferedInputStream input, long size) throws IOException {
+    input.mark(Long.BYTES + SafetensorsHeader.MAX_HEADER_SIZE);
+    TensorLayout layout = createFloatLayout(SafetensorsHeader.read(input, size));
+    input.reset();
+    return layout;
   }
 
   /**

@@ -17,6 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param directory the command's working directory
  * @param readPaths further files and directories that the sandbox shows, read-only
+ * @param scratchMebibytes the size of the sandbox's {@code HOME}, besides the output
  * @param trialModel the model of the start-up trial, or null for version 0
  */
 public record TrainerConfig(
@@ -25,11 +26,13 @@ public record TrainerConfig(
     List<Path> readPaths,
     Map<String, String> environment,
     Sandbox sandbox,
+    int scratchMebibytes,
     @Nullable Path trialModel,
     Duration trialTimeout) {
   public static final Duration DEFAULT_TRIAL_TIMEOUT = Duration.ofMinutes(10);
 
   private static final String TABLE_NAME = "trainer";
+  private static final int DEFAULT_SCRATCH_MEBIBYTES = 4096;
 
   /** It is written in seconds, and {@link Durations} reads at most 6 digits. */
   private static final Duration MAX_TRIAL_TIMEOUT = Duration.ofDays(7);
@@ -75,6 +78,7 @@ public record TrainerConfig(
     readPaths.forEach(path -> paths.add(path.toString()));
     environment.forEach((name, value) -> table.withObjectProperty("environment").put(name, value));
     table.put("sandbox", sandbox.name().toLowerCase(Locale.ROOT));
+    table.put("scratch_mib", scratchMebibytes);
     if (trialModel != null) {
       table.put("trial_model", trialModel.toString());
     }
@@ -90,6 +94,7 @@ public record TrainerConfig(
             .toList(),
         table.readTable("environment", TrainerConfig::readEnvironment),
         table.get("sandbox", value -> value.convert(Sandbox::parse), Sandbox.BUBBLEWRAP),
+        table.get("scratch_mib", value -> value.asInt(0, Integer.MAX_VALUE), DEFAULT_SCRATCH_MEBIBYTES),
         table.find("trial_model").map(TomlValue::asPath).orElse(null),
         table.get("trial_timeout", TomlValue::asDuration, DEFAULT_TRIAL_TIMEOUT));
   }

@@ -23,6 +23,11 @@ import org.nareva.storage.BlobId;
 final class ModelCache {
   private static final int MAX_DOWNLOAD_COUNT = 3;
 
+  /** One of the download methods of {@link Upstream}. */
+  interface Source {
+    void download(BlobRef blob, long offset, Upstream.Sink sink) throws IOException, InterruptedException;
+  }
+
   private final Path directory;
 
   /** The size of the model whose fetch failed on the disk, or 0 after a repair. */
@@ -37,10 +42,10 @@ final class ModelCache {
   }
 
   /** Deletes other models, downloads what is missing of {@code model}, and verifies it. */
-  void fetchModel(BlobRef model, Upstream upstream) throws IOException, InterruptedException {
+  void fetchModel(BlobRef model, Source source) throws IOException, InterruptedException {
     setFailedModelSize(0); // No probe may delete this download.
     try {
-      downloadModel(model, upstream);
+      downloadModel(model, source);
     } catch (IOException failure) {
       // An interrupt closes the file, and the next round resumes it.
       if (!Thread.currentThread().isInterrupted()) {
@@ -83,14 +88,14 @@ final class ModelCache {
     }
   }
 
-  private void downloadModel(BlobRef model, Upstream upstream)
+  private void downloadModel(BlobRef model, Source source)
       throws IOException, InterruptedException {
     SiteStorage.restoreSubdirectory(directory);
     Path file = getPath(model);
     deleteFiles(path -> !path.equals(file) && !path.endsWith(SiteStorage.PROBE_FILE_NAME));
     for (int count = 0; count < MAX_DOWNLOAD_COUNT; count++) {
       if (MessageDigest.isEqual(
-          resumeDownload(model, file, upstream), model.getHash().toByteArray())) {
+          resumeDownload(model, file, source), model.getHash().toByteArray())) {
         return;
       }
       Files.delete(file);
@@ -102,7 +107,7 @@ final class ModelCache {
   }
 
   /** Returns the hash of the whole file. */
-  private static byte[] resumeDownload(BlobRef model, Path file, Upstream upstream)
+  private static byte[] resumeDownload(BlobRef model, Path file, Source source)
       throws IOException, InterruptedException {
     MessageDigest digest = BlobId.createDigest();
     try (FileChannel output =
@@ -110,7 +115,7 @@ final class ModelCache {
       long offset =
           output.size() == 0 ? 0 : PlatformTask.call(() -> BlobId.updateDigest(digest, file));
       if (offset < model.getSize()) {
-        upstream.download(
+        source.download(
             model,
             offset,
             data -> {

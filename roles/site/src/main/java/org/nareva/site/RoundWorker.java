@@ -49,6 +49,7 @@ final class RoundWorker implements Runnable {
   private final long firstRound;
   private final Set<LedgerNote.Kind> notes = EnumSet.noneOf(LedgerNote.Kind.class);
   private RoundProgress progress;
+  private BlobRef modelFile = BlobRef.getDefaultInstance();
   private boolean payloadVerified;
   private boolean outcomeReported;
   private volatile boolean delivering;
@@ -83,7 +84,7 @@ final class RoundWorker implements Runnable {
                 Reason.INTEGRITY_FAILURE, "the payload failed the site's own check"));
         emitEvent(new SiteEvent.ReleaseDamaged(round, damage));
       } catch (IOException failure) {
-        handleFailure(failure, Reason.STORAGE_FAILURE, "the site cannot use its data directory");
+        handleFailure(failure, Reason.STORAGE_FAILURE, "the site cannot use its data directory, or start its trainer");
       } catch (RuntimeException failure) {
         handleFailure(failure, Reason.REASON_UNSPECIFIED, "the site had an internal error");
       }
@@ -127,7 +128,7 @@ final class RoundWorker implements Runnable {
       progress = progress.withCondition(site.getRecordsState(), site.getReadiness());
       switch (stateMachine.decideAction(site.ledger().getState(), view, progress)) {
         case SiteAction.Adopt adopt -> adoptHeader(adopt.header());
-        case SiteAction.Download download -> downloadModel(download.model());
+        case SiteAction.Download download -> downloadModel(download);
         case SiteAction.AwaitSpec _ -> {
           site.updateCheckIn();
           site.subscription().awaitView(next -> RoundSubscription.isLater(next, view));
@@ -172,14 +173,16 @@ final class RoundWorker implements Runnable {
     SpendRecovery.reconcileLedger(site, round);
   }
 
-  private void downloadModel(BlobRef model) throws IOException, InterruptedException {
-    site.models().fetchModel(model, site.upstream());
+  private void downloadModel(SiteAction.Download download) throws IOException, InterruptedException {
+    modelFile = site.config().getTrainer().isPresent() ? download.weights() : download.model();
+    // A region stores only the training model in advance, and fetches other files for readers.
+    site.models().fetchModel(modelFile, modelFile.equals(download.model()) ? site.upstream()::download : site.upstream()::downloadAsReader);
     if (progress.checksModelFirst()) {
       try (var workspace = site.workspaces().acquire(settings.dimension())) {
-        site.readModel(model, workspace);
+        site.readModel(modelFile, workspace);
       }
     }
-    progress = progress.withModel(model);
+    progress = progress.withModel(download.model());
     emitEvent(new SiteEvent.ModelDownloaded(round));
   }
 
@@ -192,7 +195,7 @@ final class RoundWorker implements Runnable {
     var schedule = ReleaseSchedule.create(site.training().getDuration(), settings.dimension());
     var release = new ScheduledRelease(site, draw, schedule);
     try (release) {
-      Signed header = release.buildPayload();
+      Signed header = release.buildPayload(modelFile);
       PlatformTask.run(() -> site.outbox().syncPayload(round));
       if (!awaitPermission(release, recordsStamp)) {
         return;

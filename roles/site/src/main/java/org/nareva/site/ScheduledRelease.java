@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.privacy.Release;
 import org.nareva.privacy.SiteSum;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
@@ -51,11 +52,11 @@ final class ScheduledRelease implements AutoCloseable {
   }
 
   /** Writes the payload to the outbox, without syncing it, and returns its header. */
-  Signed buildPayload() throws IOException, InterruptedException {
+  Signed buildPayload(BlobRef modelFile) throws IOException, InterruptedException {
     long readyNanos = System.nanoTime();
     try (var workspace = site.workspaces().acquire(draw.spec().getCalibration().dimension())) {
       long coreWaitNanos = site.training().sharesCores() ? System.nanoTime() - readyNanos : 0;
-      FloatTensors model = site.readModel(draw.model(), workspace);
+      FloatTensors model = site.readModel(modelFile, workspace);
       requireTimeForRelease();
       site.unpaidTrainingLimit().recordTraining();
       site.storageMonitor().suspendProbes(schedule.duration());

@@ -12,8 +12,13 @@ public sealed interface SiteAction {
   /** Commit the site's own earlier {@code header} to the ledger. */
   record Adopt(Signed header) implements SiteAction {}
 
-  /** Fetch {@code model}, then continue with {@link RoundProgress#withModel}. */
-  record Download(BlobRef model) implements SiteAction {}
+  /**
+   * Fetch {@code model}, then continue with {@link RoundProgress#withModel}.
+   *
+   * @param weights the exact weights of the signed version whose training model is {@code model}.
+   *     An own trainer gets these instead, since a training copy is rounded.
+   */
+  record Download(BlobRef model, BlobRef weights) implements SiteAction {}
 
   /** Wait for a later view. */
   record AwaitSpec() implements SiteAction {}

@@ -175,7 +175,7 @@ public final class SiteStateMachine {
       throw new RefusedException(
           Reason.INVALID_MODEL, "the model is not that of the signed version " + base.getNumber());
     }
-    return new SiteAction.Download(view.getModel());
+    return new SiteAction.Download(view.getModel(), base.getWeights());
   }
 
   private void checkEligibility(LedgerState ledger, RoundProgress progress) {

@@ -196,6 +196,11 @@ final class FakeRegion implements Upstream {
   }
 
   @Override
+  public void downloadAsReader(BlobRef blob, long offset, Sink sink) throws IOException, InterruptedException {
+    download(blob, offset, sink);
+  }
+
+  @Override
   public synchronized SpendRecord getSpend() {
     SpendRecord.Builder record = spendRecord.toBuilder();
     return (highestHeader == null ? record : record.addHeaders(highestHeader)).build();

@@ -249,40 +249,6 @@ class ReleaseTimingTest {
 
   @Test
   @ExpectedToFail(
-      value = "a site waits for the core that another site's trainer holds",
-      withExceptions = MultipleFailuresError.class)
-  void releaseDoesNotWaitForTheTrainerOfASiteThatSharesItsCore(@TempDir Path directory)
-      throws Exception {
-    var singleCoreProcess = new SiteProcess(1);
-    var trainerEnd = new CountDownLatch(1);
-    try (var other =
-        new SiteFixture(directory.resolve("other"), DIMENSION, Duration.ofMinutes(15))) {
-      other.trainingDuration = Duration.ofMinutes(5);
-      other.trainer =
-          (model, _) -> {
-            trainerStarts.release();
-            trainerEnd.await();
-            return new float[model.length];
-          };
-      site.startSite(singleCoreProcess);
-      other.startSite(singleCoreProcess);
-      site.publishView(1, Phase.PHASE_OPEN);
-      site.awaitEvent(SiteEvent.ModelDownloaded.class);
-      other.publishView(1, Phase.PHASE_COLLECTING);
-      trainerStarts.acquire();
-
-      site.publishView(1, Phase.PHASE_COLLECTING);
-      Thread.sleep(DURATION.multipliedBy(2));
-      var punctualDeliveries = site.getEvents(SiteEvent.Delivered.class);
-      trainerEnd.countDown();
-      site.awaitEvent(SiteEvent.Delivered.class);
-
-      assertSoftly(softly -> softly.assertThat(punctualDeliveries).hasSize(1));
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "no substitute for the sum is within one patient of it",
       withExceptions = MultipleFailuresError.class)
   void patientUnitHidesAFailedTrainer(@TempDir Path directory) throws Exception {

@@ -258,31 +258,6 @@ class SiteRoundTest {
 
   @Test
   @ExpectedToFail(
-      value = "only the trainer's failure shows that the disk was full, and that must stay hidden",
-      withExceptions = MultipleFailuresError.class)
-  void paysNothingIfTheDiskIsFullOnlyDuringTraining() throws Exception {
-    var usableSpace = new AtomicLong(Long.MAX_VALUE);
-    site.trainer =
-        (_, _) -> {
-          usableSpace.set(0);
-          try {
-            throw new IOException("No space left on device");
-          } finally {
-            usableSpace.set(Long.MAX_VALUE);
-          }
-        };
-    site.stopSite();
-    site.startSite(new SiteProcess(1, _ -> usableSpace.get()));
-
-    site.publishView(1, Phase.PHASE_COLLECTING);
-    site.awaitOutcome();
-
-    List<LedgerEntry> entries = site.readLedger();
-    assertSoftly(softly -> softly.assertThat(entries).isEmpty());
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "a thief's header has the same bytes as one that an old ledger lacks",
       withExceptions = MultipleFailuresError.class)
   void spendThatAThiefSignedDoesNotEndTheParticipation() throws Exception {

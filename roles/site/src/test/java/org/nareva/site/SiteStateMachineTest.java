@@ -74,7 +74,7 @@ class SiteStateMachineTest {
     view =
         withBaseVersion(
             federation.signVersion(Version.newBuilder().setWeights(other).setTrainingCopy(model)));
-    assertThat(decideAction()).isEqualTo(new SiteAction.Download(model));
+    assertThat(decideAction()).isEqualTo(new SiteAction.Download(model, other));
 
     view = withBaseVersion(federation.signVersion(Version.newBuilder().setWeights(other)));
     assertDeclined(Reason.INVALID_MODEL);

@@ -220,6 +220,11 @@ public final class GroupClient implements Upstream {
     downloadBlob(blob, offset, sink, Operation.NO_TIMEOUT, /* forRound= */ true);
   }
 
+  @Override
+  public void downloadAsReader(BlobRef blob, long offset, Sink sink) throws IOException, InterruptedException {
+    download(blob, offset, sink, Operation.NO_TIMEOUT);
+  }
+
   /**
    * Downloads as a reader, without the capacity reserved for rounds, for as long as bytes arrive.
    *

@@ -60,6 +60,11 @@ public final class RegionClient implements Upstream {
   }
 
   @Override
+  public void downloadAsReader(BlobRef blob, long offset, Sink sink) throws IOException, InterruptedException {
+    getClient().downloadAsReader(blob, offset, sink);
+  }
+
+  @Override
   public synchronized void close() {
     closed = true;
 

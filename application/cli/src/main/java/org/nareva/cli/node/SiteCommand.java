@@ -35,13 +35,16 @@ final class SiteCommand extends NodeCommand {
   static final String SHARED_CORES = "--shared-cores";
 
   /** Set by {@code up}, whose sites share one machine even if each has its own process. */
-  @Option(names = SHARED_CORES, hidden = true)
+  @Option(
+      names = SHARED_CORES,
+      description =
+          "For a trial federation: let sites with records share the process and its cores. Their times can then depend on their records.")
   boolean sharedCores;
 
   @Parameters(
       paramLabel = "NODE",
       arity = "1..*",
-      description = "The site's directory or node.toml. Several sites share the process.")
+      description = "The site's directory or node.toml. Several sites with synthetic records can share the process.")
   List<Path> paths;
 
   private final Map<NodeConfig, SiteNode> nodes = new HashMap<>();
@@ -54,6 +57,7 @@ final class SiteCommand extends NodeCommand {
   @Override
   void startNodes(Monitor monitor) throws IOException {
     List<NodeConfig> configs = paths.stream().map(path -> loadConfig(path, "site")).toList();
+    requireOwnProcess(configs);
     List<StartUpDelivery> deliveries = new ArrayList<>();
     List<RegionClient> upstreams = new ArrayList<>();
     for (NodeConfig config : configs) {
@@ -68,13 +72,6 @@ final class SiteCommand extends NodeCommand {
         configs.parallelStream()
             .map(config -> createPlan(config, sharedCores || configs.size() > 1))
             .toList();
-    if (configs.size() > 1
-        && !sharedCores
-        && configs.stream().anyMatch(TrainerTrial::hasRealRecords)) {
-      EventLogs.getLogger(configs.getFirst().getSelf().id())
-          .warn(
-              "sites that compete for a core send at times that depend on their records; give each its own process and cores");
-    }
     System.gc(); // The rounds' arrays then reuse the memory of the trials' arrays.
     var process = new SiteProcess(configs.size());
     for (int index = 0; index < configs.size(); index++) {
@@ -92,6 +89,17 @@ final class SiteCommand extends NodeCommand {
               "started in region {}, with a training duration of {} ms",
               config.getSelf().group(),
               plan.duration().toMillis());
+    }
+  }
+
+  /** A site that waits for another's trainer sends at a time that shows that trainer's work. */
+  private void requireOwnProcess(List<NodeConfig> configs) {
+    for (NodeConfig config : configs) {
+      ConfigException.require(
+          configs.size() == 1 || sharedCores || !TrainerTrial.hasRealRecords(config),
+          "%s has its own records or trainer, and cannot share a process with other sites, whose times would depend on those records; run one 'nareva site' for each, or pass %s in a trial federation",
+          config.getSelf().id(),
+          SHARED_CORES);
     }
   }
 

@@ -71,6 +71,38 @@ class SiteStartUpTest {
     assertThat(output.contains("is missing or empty")).as(output).isEqualTo(expectedStatus == 1);
   }
 
+  /** Its trainer would delay the other site's release by a time that depends on its records. */
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void siteWithRecordsSharesNoProcess(@TempDir Path directory) throws Exception {
+    Files.writeString(directory.resolve("records.csv"), "readmitted,ward\n1,A\n0,B\n");
+    Path federationFile =
+        Files.writeString(
+            directory.resolve("f.toml"),
+            """
+            name = "test"
+            model.dimension = 1000
+            records = { label = "readmitted", categorical = ["ward"] }
+            regions = [{ id = "north", sites = [{}, { csv = "records.csv" }, {}, {}, {}, {}, {}, {}] }]
+            """);
+    var federation = Provisioner.create(FederationFile.load(federationFile), directory.resolve("f"));
+    List<String> arguments =
+        List.of(
+            "site",
+            NodeCommand.EXIT_WITH_PARENT,
+            federation.getNodeFile("north-site-0").toString(),
+            federation.getNodeFile("north-site-1").toString());
+
+    Process process =
+        new ProcessBuilder(JvmCommand.create(Role.SITE, 1000, 2, Main.class, arguments))
+            .redirectErrorStream(true)
+            .start();
+
+    assertThat(process.inputReader().readAllAsString())
+        .contains("north-site-1 has its own records or trainer, and cannot share a process");
+    assertThat(process.waitFor()).isEqualTo(2);
+  }
+
   @Test
   @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void siteWithTwoRecordsStartsNoEarlierThanALargeOne(@TempDir Path directory) throws Exception {

@@ -1,13 +1,16 @@
 package org.nareva.site.training;
 
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.nareva.config.FileStamp;
@@ -48,6 +51,7 @@ public final class CommandTrainer implements Trainer {
   private final Path directory;
   private final Optional<RecordsPath> records;
   private final Optional<FileStamp> initialRecordsStamp;
+  private volatile boolean needsProbe;
 
   public CommandTrainer(NodeConfig node, TrainerConfig config) throws IOException {
     this.node = node;
@@ -80,29 +84,48 @@ public final class CommandTrainer implements Trainer {
   public float[] computeUpdate(FloatTensors model, long round, TimeBudget budget)
       throws IOException, InterruptedException {
     try (var run = new RunDirectory(directory)) {
-      Path runDirectory = run.getPath();
-      Path input = runDirectory.resolve("model.safetensors");
-      Path output = runDirectory.resolve("trained.safetensors");
-      writeInput(run, input, model, round);
+      writeInput(run, model, round);
       ProcessBuilder builder =
-          new ProcessBuilder(sandbox.createCommand(runDirectory))
-              .directory(config.directory().toFile());
-      builder.environment().clear();
-      builder.environment().putAll(createEnvironment(input, output, round, budget));
-      int status = TrainerProcess.run(builder, getLogFile(node, round));
-      // Here the training duration hides the time that a directory's stamp takes.
-      records.ifPresent(RecordsPath::readStamp);
-      if (status != 0) {
-        throw new IOException("the command exited with status " + status);
+          createBuilder(sandbox.createCommand(run, TrainerProcess.wrapCommand(config.command())));
+      builder.environment().putAll(createRunEnvironment(run, round, budget));
+      try {
+        return TrainerProcess.run(
+                builder, getLogFile(node, round), (input, size) -> readUpdate(input, size, model))
+            .orElseThrow(
+                () -> new IOException("the command wrote no regular file at NAREVA_OUTPUT"));
+      } finally {
+        // Here the training duration hides the time that a directory's stamp takes.
+        records.ifPresent(RecordsPath::readStamp);
       }
-      return readUpdate(output, model);
     } catch (IOException | InterruptedException e) {
+      if (e instanceof TrainerSetupException && round != TrainerTrial.ROUND) {
+        needsProbe = true;
+      }
       keepFailureLog(round);
       throw e;
     }
   }
 
-  private static void writeInput(RunDirectory run, Path input, FloatTensors model, long round)
+  /**
+   * After a round in which the command could not be started, throws until its sandbox can be
+   * created and contains its program. Reads no record.
+   */
+  void probeSandbox() throws IOException {
+    if (!needsProbe) {
+      return;
+    }
+    ProcessBuilder builder =
+        createBuilder(sandbox.createProbeCommand(TrainerProcess.wrapProbe(config.command())));
+    try {
+      var _ = TrainerProcess.run(builder, directory.resolve("probe.log"), (_, size) -> size);
+      needsProbe = false;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the probe of the trainer's sandbox was interrupted");
+    }
+  }
+
+  private static void writeInput(RunDirectory run, FloatTensors model, long round)
       throws TrainerSetupException {
     try {
       run.createDirectory();
@@ -110,7 +133,7 @@ public final class CommandTrainer implements Trainer {
       if (round != TrainerTrial.ROUND) {
         run.deleteStaleSiblings();
       }
-      try (OutputStream stream = Files.newOutputStream(input)) {
+      try (OutputStream stream = Files.newOutputStream(run.getModelFile())) {
         Safetensors.writeFloats(stream, model);
       }
     } catch (IOException failure) {
@@ -118,15 +141,23 @@ public final class CommandTrainer implements Trainer {
     }
   }
 
-  private Map<String, String> createEnvironment(
-      Path input, Path output, long round, TimeBudget budget) {
-    Map<String, String> environment = new HashMap<>();
+  private ProcessBuilder createBuilder(List<String> command) {
+    var builder = new ProcessBuilder(command).directory(config.directory().toFile());
+    Map<String, String> environment = builder.environment();
+    environment.clear();
     environment.put("PATH", System.getenv().getOrDefault("PATH", "/usr/bin:/bin"));
     environment.put("LANG", "C.UTF-8");
-    environment.put("HOME", input.resolveSibling("").toString());
     environment.putAll(config.environment());
-    environment.put("NAREVA_MODEL", input.toString());
-    environment.put("NAREVA_OUTPUT", output.toString());
+    return builder;
+  }
+
+  private Map<String, String> createRunEnvironment(
+      RunDirectory run, long round, TimeBudget budget) {
+    Path scratch = run.getScratchDirectory();
+    Map<String, String> environment = new HashMap<>();
+    environment.put("HOME", config.environment().getOrDefault("HOME", scratch.toString()));
+    environment.put("NAREVA_MODEL", run.getModelFile().toString());
+    environment.put("NAREVA_OUTPUT", scratch.resolve("trained.safetensors").toString());
     environment.put("NAREVA_ROUND", Long.toString(round));
     long cutoffMillis = System.currentTimeMillis() + budget.getRemaining().toMillis();
     environment.put(
@@ -141,15 +172,12 @@ public final class CommandTrainer implements Trainer {
     return environment;
   }
 
-  private float[] readUpdate(Path output, FloatTensors model) throws IOException {
-    // A link could name the site's keys, and a pipe would block the read.
-    if (!Files.isRegularFile(output, LinkOption.NOFOLLOW_LINKS)) {
-      throw new IOException("the command wrote no regular file at NAREVA_OUTPUT");
-    }
+  private float[] readUpdate(InputStream pipe, long size, FloatTensors model) throws IOException {
+    var input = new BufferedInputStream(pipe);
     FloatTensors result;
     try {
       // Checked before any value is read, so the file cannot decide how much memory is allocated.
-      var layout = Safetensors.readLayout(output);
+      var layout = Safetensors.peekLayout(input, size);
       Optional<String> missing = layout.findMissing(model.layout());
       if (missing.isPresent()) {
         throw new IOException("NAREVA_OUTPUT has " + missing.get());
@@ -157,7 +185,7 @@ public final class CommandTrainer implements Trainer {
       if (!layout.equals(model.layout())) {
         throw new IOException("NAREVA_OUTPUT has a floating-point tensor that the model lacks");
       }
-      result = Safetensors.readFloats(output);
+      result = Safetensors.readFloats(input, size);
     } catch (InvalidTensorFileException _) {
       throw new IOException("NAREVA_OUTPUT is not a valid safetensors file");
     }

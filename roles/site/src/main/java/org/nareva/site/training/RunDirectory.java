@@ -38,9 +38,19 @@ final class RunDirectory implements AutoCloseable {
     return parent.resolve(name);
   }
 
+  Path getModelFile() {
+    return getPath().resolve("model.safetensors");
+  }
+
+  /** Holds {@code HOME} and the output. A sandbox mounts a file system in memory over it. */
+  Path getScratchDirectory() {
+    return getPath().resolve("scratch");
+  }
+
   void createDirectory() throws IOException {
     SiteStorage.restoreSubdirectory(parent);
     Files.createDirectory(getPath(), PosixFilePermissions.asFileAttribute(PERMISSIONS));
+    Files.createDirectory(getScratchDirectory());
   }
 
   /**

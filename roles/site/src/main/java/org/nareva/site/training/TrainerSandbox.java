@@ -13,6 +13,7 @@ import org.nareva.config.ConfigException;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.RecordsConfig;
 import org.nareva.config.TrainerConfig;
+import org.nareva.tensors.Safetensors;
 
 /**
  * Builds the command line that isolates a trainer with bubblewrap. The trainer gets its own
@@ -69,11 +70,15 @@ public final class TrainerSandbox {
           "/sys/devices/system/cpu");
 
   private final TrainerConfig config;
+  private final long scratchSize;
   private final List<String> prefix = new ArrayList<>(LAUNCHER);
 
   /** Throws {@link ConfigException} if bubblewrap is missing or a path would expose the node. */
   TrainerSandbox(NodeConfig node, TrainerConfig config) throws IOException {
     this.config = config;
+    scratchSize =
+        ((long) config.scratchMebibytes() << 20)
+            + Safetensors.computeMaxSize(node.getRoster().getSettings().dimension(), Double.BYTES);
     if (!Files.isDirectory(config.directory())) {
       throw new ConfigException("trainer.directory " + config.directory() + " is not a directory");
     }
@@ -102,18 +107,32 @@ public final class TrainerSandbox {
   }
 
   /**
-   * Returns the command line of one run, which can write to {@code runDirectory}, /tmp and
-   * /dev/shm.
+   * Returns the command line of one run. It can write to the run's scratch directory, /tmp and
+   * /dev/shm, which are all in memory, so a full disk cannot make it fail.
    */
-  List<String> createCommand(Path runDirectory) {
+  List<String> createCommand(RunDirectory run, List<String> command) {
+    String model = run.getModelFile().toString();
+    String scratch = run.getScratchDirectory().toString();
+    return createCommand(
+        List.of(
+            "--ro-bind", model, model, "--size", Long.toString(scratchSize), "--tmpfs", scratch),
+        command);
+  }
+
+  /** Returns the command line of a sandbox that has no run's files. */
+  List<String> createProbeCommand(List<String> command) {
+    return createCommand(List.of(), command);
+  }
+
+  private List<String> createCommand(List<String> mountOptions, List<String> innerCommand) {
     List<String> command = new ArrayList<>(prefix);
     if (config.sandbox() == TrainerConfig.Sandbox.BUBBLEWRAP) {
-      command.addAll(List.of("--bind", runDirectory.toString(), runDirectory.toString()));
+      command.addAll(mountOptions);
       // Both are tmpfs mounts, to which bubblewrap can give no size.
       command.addAll(List.of("--remount-ro", "/dev", "--remount-ro", "/"));
       command.addAll(List.of("--chdir", config.directory().toString(), "--"));
     }
-    command.addAll(config.command());
+    command.addAll(innerCommand);
     return command;
   }
 

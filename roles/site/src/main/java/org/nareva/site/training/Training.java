@@ -101,6 +101,13 @@ public final class Training implements AutoCloseable {
     trainerLock.release();
   }
 
+  /** Throws if the site's own trainer could not be started in a round, and still cannot. */
+  public void probeTrainer() throws IOException {
+    if (plan.trainer() instanceof CommandTrainer trainer) {
+      trainer.probeSandbox();
+    }
+  }
+
   public boolean isLastModelRefused() {
     return lastModelRefused;
   }

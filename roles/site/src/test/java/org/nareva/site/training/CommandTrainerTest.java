@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -63,6 +64,7 @@ class CommandTrainerTest {
   @TempDir Path directory;
   private Path code;
   private String extraSettings = "";
+  private String program = "bash";
   private double siteWeight = 1;
   private String recordsPath = "records.csv";
 
@@ -181,15 +183,15 @@ class CommandTrainerTest {
     String script =
         """
         exec 2>/dev/null
-        df -m --output=size /tmp /dev/shm | tail -n 2 | tr -d ' '
+        df -m --output=size /tmp /dev/shm ~ | tail -n 3 | tr -d ' '
         for path in /tmp /dev/shm /dev /; do if [ -w $path ]; then echo $path; fi; done
         command -v unshare >/dev/null
         if unshare --user true; then echo namespace; fi
         """;
-    NodeConfig site = createSite("bubblewrap", script + COPY_TRAINED);
+    NodeConfig site = createSite("bubblewrap", script + COPY_TRAINED, "scratch_mib = 100");
     runTrial(site);
     assertThat(Files.readAllLines(getTrainerDirectory(site).resolve("trial.log")))
-        .containsExactly("1024", "1024", "/tmp", "/dev/shm");
+        .containsExactly("1024", "1024", "105", "/tmp", "/dev/shm");
   }
 
   @Test
@@ -525,21 +527,70 @@ class CommandTrainerTest {
   }
 
   /** A site declines for free only after a {@link TrainerSetupException}. */
+  @ParameterizedTest
+  @CsvSource({"none, code", "bubblewrap, code", "none, bash", "bubblewrap, bash", "bubblewrap, data"})
+  void processThatCannotBeCreatedIsASetupFailure(String sandbox, String missingName) throws Exception {
+    program = Files.createSymbolicLink(code.resolve("bash"), Path.of("/bin/bash")).toString();
+    Path data = Files.createDirectory(directory.resolve("data"));
+    NodeConfig site = createSite(sandbox, COPY_TRAINED, "read_paths = ['data']");
+    TrainingPlan plan = runTrial(site);
+    Path missing = Map.of("code", code, "bash", Path.of(program), "data", data).get(missingName);
+    Path moved = Files.move(missing, directory.resolve("moved"));
+
+    try (var training = new Training(site, plan)) {
+      assertThatThrownBy(() -> plan.trainer().computeUpdate(MODEL, 1, TimeBudget.createUnlimited()))
+          .isInstanceOf(TrainerSetupException.class);
+      assertThatThrownBy(training::probeTrainer).isInstanceOf(TrainerSetupException.class);
+
+      Files.move(moved, missing);
+      training.probeTrainer();
+    }
+    assertThat(plan.trainer().computeUpdate(MODEL, 2, TimeBudget.createUnlimited())).hasSize(3);
+  }
+
+  /** The command may have read a record, so its failure must stay hidden. */
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "bubblewrap"})
+  void commandCannotImitateASetupFailure(String sandbox) throws Exception {
+    Trainer trainer = SiteNode.createTrainer(createSite(sandbox, "exit 127"));
+    assertThatThrownBy(() -> trainer.computeUpdate(MODEL, 1, TimeBudget.createUnlimited()))
+        .hasMessageContaining("status 127")
+        .isNotInstanceOf(TrainerSetupException.class);
+  }
+
   @Test
-  @ExpectedToFail(
-      value =
-          "a process that cannot be created counts as a failed trainer, for which the site pays",
-      withExceptions = MultipleFailuresError.class)
-  void processThatCannotBeCreatedIsASetupFailure() throws Exception {
-    Trainer trainer = SiteNode.createTrainer(createSite("none", COPY_TRAINED));
-    assertThat(trainer.computeUpdate(MODEL, 1, TimeBudget.createUnlimited())).hasSize(3);
-    Files.move(code, directory.resolve("moved"));
+  void diskThatIsFullDuringTrainingDoesNotFailTheTrainer() throws Exception {
+    String script =
+        """
+        echo started
+        until [ -e disk-is-full ]; do sleep 0.01; done
+        seq 100000
+        seq 100000 >~/scratch
+        """;
+    NodeConfig site = createSite("bubblewrap", script + COPY_TRAINED);
+    Path data = Files.createDirectories(site.getDataDirectory());
 
-    Throwable failure =
-        catchThrowable(() -> trainer.computeUpdate(MODEL, 2, TimeBudget.createUnlimited()));
+    assertThat(
+            BubblewrapJvm.runMain(
+                List.of("--size", 1 << 20, "--tmpfs", data), FullDiskMain.class, site.getFile(), code))
+        .contains("[0.5, 0.0, -2.0]");
+  }
 
-    assertThat(failure).isInstanceOf(IOException.class);
-    assertSoftly(softly -> softly.assertThat(failure).isInstanceOf(TrainerSetupException.class));
+  /** Fills the data directory's file system once the trainer runs, and prints the update. */
+  static final class FullDiskMain {
+    public static void main(String[] arguments) throws Exception {
+      NodeConfig site = NodeConfig.load(Path.of(arguments[0]));
+      Trainer trainer = SiteNode.createTrainer(site);
+      var update = new FutureTask<>(() -> trainer.computeUpdate(MODEL, 1, TimeBudget.createUnlimited()));
+      Thread.ofPlatform().daemon().start(update);
+      waitUntil(() -> update.isDone() || CommandTrainer.getLogFile(site, 1).toFile().length() > 0);
+      assertThatThrownBy(() -> Files.write(site.getDataDirectory().resolve("filler"), new byte[1 << 20]))
+          .hasMessageContaining("No space");
+      Files.createFile(Path.of(arguments[1], "disk-is-full"));
+      System.out.println(Arrays.toString(update.get()));
+    }
+
+    private FullDiskMain() {}
   }
 
   private NodeConfig createSite(String sandbox, String script, String... trainerLines)
@@ -554,13 +605,13 @@ class CommandTrainerTest {
         model.initial = "code/initial"
         regions = [{ id = "north", sites = [{ csv = "%s", weight = %s }] }]
         [trainer]
-        command = ["bash", "-e", "train.sh"]
+        command = ["%s", "-e", "train.sh"]
         directory = "code"
         environment.OPTION = "value"
         sandbox = "%s"
         %s
         """
-            .formatted(recordsPath, siteWeight, sandbox, String.join("\n", trainerLines));
+            .formatted(recordsPath, siteWeight, program, sandbox, String.join("\n", trainerLines));
     Path file = Files.writeString(directory.resolve("federation.toml"), extraSettings + toml);
     return Provisioner.create(FederationFile.load(file), directory.resolve("federation"))
         .loadNode("north-site-0");

@@ -135,6 +135,11 @@ final class DropoutUpstream implements Upstream {
   }
 
   @Override
+  public void downloadAsReader(BlobRef blob, long offset, Sink sink) throws IOException, InterruptedException {
+    delegate.downloadAsReader(blob, offset, sink);
+  }
+
+  @Override
   public void close() {
     delegate.close();
   }
