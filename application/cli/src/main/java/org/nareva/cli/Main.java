@@ -21,6 +21,7 @@ import org.nareva.cli.node.KeyHolderCommand;
 import org.nareva.cli.node.SiteCommand;
 import org.nareva.cli.node.UpCommand;
 import org.nareva.cli.operator.ControlCommand;
+import org.nareva.cli.operator.ReseedCommand;
 import org.nareva.cli.operator.StatusCommand;
 import org.nareva.cli.simulate.SimulateCommand;
 import org.nareva.monitoring.JsonLogs;
@@ -63,6 +64,7 @@ import picocli.CommandLine.ParameterException;
       ControlCommand.Pause.class,
       ControlCommand.Resume.class,
       ControlCommand.Waive.class,
+      ReseedCommand.class,
       ControlCommand.Readmit.class
     },
     footer = {
