@@ -95,11 +95,10 @@ final class SiteCommand extends NodeCommand {
   /** A site that waits for another's trainer sends at a time that shows that trainer's work. */
   private void requireOwnProcess(List<NodeConfig> configs) {
     for (NodeConfig config : configs) {
-      ConfigException.require(
-          configs.size() == 1 || sharedCores || !TrainerTrial.hasRealRecords(config),
-          "%s has its own records or trainer, and cannot share a process with other sites, whose times would depend on those records; run one 'nareva site' for each, or pass %s in a trial federation",
-          config.getSelf().id(),
-          SHARED_CORES);
+      if (configs.size() > 1 && !sharedCores && TrainerTrial.hasRealRecords(config)) {
+        throw new ConfigException(
+          "%s has its own records or trainer, and cannot share a process with other sites, whose times would depend on those records; run one 'nareva site' for each, or pass %s in a trial federation".formatted(config.getSelf().id(), SHARED_CORES));
+      }
     }
   }
 
