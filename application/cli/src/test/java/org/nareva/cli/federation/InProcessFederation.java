@@ -176,6 +176,10 @@ final class InProcessFederation implements AutoCloseable {
     return (KeyHolderNode) nodes.get(id);
   }
 
+  Version getVersion(long number) throws Exception {
+    return Version.parseFrom(operator.getVersion(OptionalLong.of(number), TIMEOUT));
+  }
+
   Version getLatestVersion() throws Exception {
     return Version.parseFrom(operator.getVersion(OptionalLong.empty(), TIMEOUT));
   }

@@ -50,7 +50,7 @@ class OwnTrainerTest {
 
       assertThat(federation.awaitResult(2).getSiteCount()).isEqualTo(8);
 
-      Version base = Version.parseFrom(federation.operator.getVersion(OptionalLong.of(1), InProcessFederation.TIMEOUT));
+      Version base = federation.getVersion(1);
       assertThat(base.hasTrainingCopy()).isTrue();
       assertThat(federation.getStartedConfig(SITE_ID).getDataDirectory().resolve("models"))
           .isDirectoryContaining("glob:**/" + Hashes.toHex(base.getWeights().getHash()));
