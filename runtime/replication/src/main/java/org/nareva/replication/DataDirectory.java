@@ -4,14 +4,11 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.nareva.replication.consensus.StaleMarker;
 import org.nareva.storage.DurableFiles;
 
 /** The format marker of a replica's data directory, as docs/reference/storage.md describes it. */
 public final class DataDirectory {
-  static final String INODE_FILE_NAME = "format-inode";
   private static final int FORMAT_VERSION = 5;
 
   private DataDirectory() {}
@@ -25,8 +22,8 @@ public final class DataDirectory {
     String expected = formatMarker(FORMAT_VERSION, config);
     boolean isOlder = Files.exists(file) && isOlderMarker(Files.readString(file).strip(), config);
     if (isOlder) {
-      new StaleMarker(config.dataDirectory())
-          .writeCause("had an older format, in which a copy cannot be recognized");
+      Files.deleteIfExists(config.dataDirectory().resolve("format-inode"));
+      Files.deleteIfExists(config.dataDirectory().resolve("restart-token"));
     }
     if (isOlder || Files.notExists(file)) {
       DurableFiles.write(file, (expected + "\n").getBytes(StandardCharsets.UTF_8));
@@ -36,49 +33,6 @@ public final class DataDirectory {
       throw new IOException(
           file + " says \"" + actual + "\", but \"" + expected + "\" is expected");
     }
-    detectCopy(config.dataDirectory());
-  }
-
-  /**
-   * Returns whether the files of {@code directory} were copied since its replica's last start. A
-   * copy may be old. It preserves neither their inodes nor their creation times.
-   */
-  private static boolean isCopy(Path directory) throws IOException {
-    Path file = directory.resolve(INODE_FILE_NAME);
-    return Files.exists(file)
-        && Files.exists(directory.resolve("format"))
-        && !Arrays.equals(Files.readAllBytes(file), describeInode(directory));
-  }
-
-  /** Returns whether {@code directory} is a copy, or has a format in which none is recognized. */
-  public static boolean mayBeCopy(Path directory) throws IOException {
-    Path file = directory.resolve("format");
-    if (Files.notExists(file)) {
-      return false;
-    }
-    String marker = Files.readString(file);
-    return isCopy(directory)
-        || IntStream.range(1, FORMAT_VERSION)
-            .anyMatch(format -> marker.startsWith(formatPrefix(format)));
-  }
-
-  private static void detectCopy(Path directory) throws IOException {
-    Path file = directory.resolve(INODE_FILE_NAME);
-    if (isCopy(directory)) {
-      new StaleMarker(directory).writeCause("is a copy of a data directory");
-    } else if (Files.exists(file)) {
-      return;
-    }
-    DurableFiles.write(file, describeInode(directory));
-  }
-
-  private static byte[] describeInode(Path directory) throws IOException {
-    Path formatFile = directory.resolve("format");
-    return (Files.getAttribute(formatFile, "unix:ino")
-            + " "
-            + Files.getAttribute(formatFile, "creationTime")
-            + "\n")
-        .getBytes(StandardCharsets.UTF_8);
   }
 
   private static boolean isOlderMarker(String marker, GroupConfig config) {
@@ -87,10 +41,6 @@ public final class DataDirectory {
   }
 
   private static String formatMarker(int formatVersion, GroupConfig config) {
-    return formatPrefix(formatVersion) + config.groupId() + " " + config.selfId();
-  }
-
-  private static String formatPrefix(int formatVersion) {
-    return "nareva-replica " + formatVersion + " ";
+    return "nareva-replica %d %s %s".formatted(formatVersion, config.groupId(), config.selfId());
   }
 }

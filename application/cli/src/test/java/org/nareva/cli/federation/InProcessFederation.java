@@ -160,7 +160,7 @@ final class InProcessFederation implements AutoCloseable {
               AggregatorNode.start(
                   config,
                   new AggregatorOptions(
-                      event -> aggregatorListener.accept(id, event), interceptors, false));
+                      event -> aggregatorListener.accept(id, event), interceptors));
         });
   }
 

@@ -23,6 +23,7 @@ import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.RecoveryCommand;
 import org.nareva.aggregator.v1.RestoreRecords;
 import org.nareva.aggregator.versions.FileRepair;
+import org.nareva.aggregator.watermarks.NationalWatermarks;
 import org.nareva.client.Blobs;
 import org.nareva.config.Roster;
 import org.nareva.documents.Certificates;
@@ -73,6 +74,8 @@ public final class NationalRecovery {
   public Epoch recoverGroup(long term) throws IOException, InterruptedException {
     boolean isRestart = !replica.recovery.hasConfirmedTerm();
     Epoch epoch = claimEpoch();
+    // Compares the log with its watermark, and records a loss.
+    NationalWatermarks.awaitStored(replica);
     Checkpoint certified = Certificates.getCheckpoint(epoch.certificate());
     GroupState before = replica.getState();
     if (certified.getRecordCount() > 0) {
@@ -91,7 +94,7 @@ public final class NationalRecovery {
       replica.recovery.setProgress("checking the files of every version");
       repeatFileCheck(files::checkVersions);
     }
-    boolean hasLostEntries = replica.recovery.hasLostEntries.get();
+    boolean hasLostEntries = replica.getState().getWatermarks().getHasLostEntries();
     FinishRecovery finish =
         RecoveryPolicy.planFinish(
                 replica.getState(), certified, epoch.getKeyRound(), hasLostEntries)
@@ -104,9 +107,6 @@ public final class NationalRecovery {
         RecordChains.getFiles(finish.getRestoredVersion()).stream().map(Blobs::toId).toList());
     if (checksFiles) {
       repeatFileCheck(files::checkRound);
-    }
-    if (hasLostEntries) {
-      replica.recovery.hasLostEntries.set(false);
     }
     replica.recovery.confirmTerm(term, epoch);
     if (finish.getUsedRound() > 0

@@ -190,6 +190,9 @@ public final class RecoveryTransitions {
     if (next.getPauseCause().isEmpty()) {
       next.setPauseCause(finish.getPauseCause());
     }
+    if (state.getWatermarks().getHasLostEntries()) {
+      next.getWatermarksBuilder().clearHasLostEntries();
+    }
     next.getRecoveryBuilder()
         .setEpoch(finish.getEpoch())
         .setTerm(finish.getTerm())

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.nareva.replication.WatermarkStore.Watermark;
 
 /**
  * Decides which disks are from another history of the group. Pure.
@@ -80,6 +81,14 @@ record HistoryCheck(Map<String, Report> reports, int majority) {
                     + " and start it with an empty one")
                 .formatted(selfId))
         : Optional.empty();
+  }
+
+  boolean hasCopy(Watermark watermark) {
+    return reports.values().stream()
+        .anyMatch(
+            report ->
+                !isForeign(report)
+                    && report.history.contains(watermark, report.position.lastEntry().getIndex()));
   }
 
   /** Returns the highest position of the peers of {@code selfId} that are not foreign. */
