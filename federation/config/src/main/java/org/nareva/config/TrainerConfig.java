@@ -94,7 +94,8 @@ public record TrainerConfig(
             .toList(),
         table.readTable("environment", TrainerConfig::readEnvironment),
         table.get("sandbox", value -> value.convert(Sandbox::parse), Sandbox.BUBBLEWRAP),
-        table.get("scratch_mib", value -> value.asInt(0, Integer.MAX_VALUE), DEFAULT_SCRATCH_MEBIBYTES),
+        table.get(
+            "scratch_mib", value -> value.asInt(0, Integer.MAX_VALUE), DEFAULT_SCRATCH_MEBIBYTES),
         table.find("trial_model").map(TomlValue::asPath).orElse(null),
         table.get("trial_timeout", TomlValue::asDuration, DEFAULT_TRIAL_TIMEOUT));
   }

@@ -25,7 +25,8 @@ final class ModelCache {
 
   /** One of the download methods of {@link Upstream}. */
   interface Source {
-    void download(BlobRef blob, long offset, Upstream.Sink sink) throws IOException, InterruptedException;
+    void download(BlobRef blob, long offset, Upstream.Sink sink)
+        throws IOException, InterruptedException;
   }
 
   private final Path directory;

@@ -84,7 +84,10 @@ final class RoundWorker implements Runnable {
                 Reason.INTEGRITY_FAILURE, "the payload failed the site's own check"));
         emitEvent(new SiteEvent.ReleaseDamaged(round, damage));
       } catch (IOException failure) {
-        handleFailure(failure, Reason.STORAGE_FAILURE, "the site cannot use its data directory, or start its trainer");
+        handleFailure(
+            failure,
+            Reason.STORAGE_FAILURE,
+            "the site cannot use its data directory, or start its trainer");
       } catch (RuntimeException failure) {
         handleFailure(failure, Reason.REASON_UNSPECIFIED, "the site had an internal error");
       }
@@ -173,10 +176,16 @@ final class RoundWorker implements Runnable {
     SpendRecovery.reconcileLedger(site, round);
   }
 
-  private void downloadModel(SiteAction.Download download) throws IOException, InterruptedException {
+  private void downloadModel(SiteAction.Download download)
+      throws IOException, InterruptedException {
     modelFile = site.config().getTrainer().isPresent() ? download.weights() : download.model();
     // A region stores only the training model in advance, and fetches other files for readers.
-    site.models().fetchModel(modelFile, modelFile.equals(download.model()) ? site.upstream()::download : site.upstream()::downloadAsReader);
+    site.models()
+        .fetchModel(
+            modelFile,
+            modelFile.equals(download.model())
+                ? site.upstream()::download
+                : site.upstream()::downloadAsReader);
     if (progress.checksModelFirst()) {
       try (var workspace = site.workspaces().acquire(settings.dimension())) {
         site.readModel(modelFile, workspace);

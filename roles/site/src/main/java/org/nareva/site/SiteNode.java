@@ -124,7 +124,7 @@ public final class SiteNode implements AutoCloseable {
                   ledger::probeMark,
                   () -> recordsMonitor.ifPresent(RecordsMonitor::probeFileSystem),
                   () -> CommandTrainer.probeDirectory(config),
- training::probeTrainer,
+                  training::probeTrainer,
                   models::probeDirectory),
               () -> SiteContext.withdrawCheckIn(subscription));
       var site =

@@ -196,7 +196,8 @@ final class FakeRegion implements Upstream {
   }
 
   @Override
-  public void downloadAsReader(BlobRef blob, long offset, Sink sink) throws IOException, InterruptedException {
+  public void downloadAsReader(BlobRef blob, long offset, Sink sink)
+      throws IOException, InterruptedException {
     download(blob, offset, sink);
   }
 

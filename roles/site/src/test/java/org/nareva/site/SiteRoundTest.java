@@ -44,7 +44,6 @@ import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.site.FakeRegion.Stall;
 import org.nareva.site.ledger.Ledger;
-import org.nareva.site.ledger.LedgerEntry;
 import org.nareva.site.ledger.LedgerNote;
 import org.nareva.site.training.TrainerSetupException;
 import org.nareva.storage.DurableFiles;

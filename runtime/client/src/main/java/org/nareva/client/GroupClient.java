@@ -221,7 +221,8 @@ public final class GroupClient implements Upstream {
   }
 
   @Override
-  public void downloadAsReader(BlobRef blob, long offset, Sink sink) throws IOException, InterruptedException {
+  public void downloadAsReader(BlobRef blob, long offset, Sink sink)
+      throws IOException, InterruptedException {
     download(blob, offset, sink, Operation.NO_TIMEOUT);
   }
 

@@ -60,7 +60,8 @@ public final class RegionClient implements Upstream {
   }
 
   @Override
-  public void downloadAsReader(BlobRef blob, long offset, Sink sink) throws IOException, InterruptedException {
+  public void downloadAsReader(BlobRef blob, long offset, Sink sink)
+      throws IOException, InterruptedException {
     getClient().downloadAsReader(blob, offset, sink);
   }
 

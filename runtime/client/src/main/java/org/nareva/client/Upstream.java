@@ -76,7 +76,8 @@ public interface Upstream extends AutoCloseable {
   void download(BlobRef blob, long offset, Sink sink) throws IOException, InterruptedException;
 
   /** As {@link #download}, for any file of a saved version, without the capacity of rounds. */
-  void downloadAsReader(BlobRef blob, long offset, Sink sink) throws IOException, InterruptedException;
+  void downloadAsReader(BlobRef blob, long offset, Sink sink)
+      throws IOException, InterruptedException;
 
   @Override
   void close();

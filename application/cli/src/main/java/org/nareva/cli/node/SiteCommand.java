@@ -44,7 +44,8 @@ final class SiteCommand extends NodeCommand {
   @Parameters(
       paramLabel = "NODE",
       arity = "1..*",
-      description = "The site's directory or node.toml. Several sites with synthetic records can share the process.")
+      description =
+          "The site's directory or node.toml. Several sites with synthetic records can share the process.")
   List<Path> paths;
 
   private final Map<NodeConfig, SiteNode> nodes = new HashMap<>();
@@ -97,7 +98,8 @@ final class SiteCommand extends NodeCommand {
     for (NodeConfig config : configs) {
       if (configs.size() > 1 && !sharedCores && TrainerTrial.hasRealRecords(config)) {
         throw new ConfigException(
-          "%s has its own records or trainer, and cannot share a process with other sites, whose times would depend on those records; run one 'nareva site' for each, or pass %s in a trial federation".formatted(config.getSelf().id(), SHARED_CORES));
+            "%s has its own records or trainer, and cannot share a process with other sites, whose times would depend on those records; run one 'nareva site' for each, or pass %s in a trial federation"
+                .formatted(config.getSelf().id(), SHARED_CORES));
       }
     }
   }

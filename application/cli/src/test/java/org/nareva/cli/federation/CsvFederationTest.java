@@ -80,7 +80,11 @@ class CsvFederationTest {
     metricsAddress = FreePorts.allocateAddress();
     List<String> arguments =
         new ArrayList<>(
-            List.of("site", "--exit-with-parent", "--shared-cores", "--metrics=" + metricsAddress.port()));
+            List.of(
+                "site",
+                "--exit-with-parent",
+                "--shared-cores",
+                "--metrics=" + metricsAddress.port()));
     siteIds.forEach(id -> arguments.add(federation.directory.getNodeFile(id).toString()));
     sites =
         new ProcessBuilder(

@@ -4,14 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.config.FederationDirectory;
 import org.nareva.config.FederationFile;
 import org.nareva.config.Provisioner;
-import org.nareva.config.FederationDirectory;
-import java.util.List;
-import java.util.OptionalLong;
-import java.nio.file.StandardOpenOption;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Version;
 
@@ -19,7 +18,8 @@ class OwnTrainerTest {
   private static final String SITE_ID = "region-0-site-0";
 
   @Test
-  void ownTrainerGetsThePublishedWeightsInsteadOfTheRoundedCopy(@TempDir Path directory) throws Exception {
+  void ownTrainerGetsThePublishedWeightsInsteadOfTheRoundedCopy(@TempDir Path directory)
+      throws Exception {
     Path file =
         Files.writeString(
             directory.resolve("federation.toml"),

@@ -85,7 +85,8 @@ class SiteStartUpTest {
             records = { label = "readmitted", categorical = ["ward"] }
             regions = [{ id = "north", sites = [{}, { csv = "records.csv" }, {}, {}, {}, {}, {}, {}] }]
             """);
-    var federation = Provisioner.create(FederationFile.load(federationFile), directory.resolve("f"));
+    var federation =
+        Provisioner.create(FederationFile.load(federationFile), directory.resolve("f"));
     List<String> arguments =
         List.of(
             "site",

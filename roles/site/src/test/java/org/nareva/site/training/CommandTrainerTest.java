@@ -2,8 +2,6 @@ package org.nareva.site.training;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
@@ -28,7 +26,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.config.ConfigException;
 import org.nareva.config.FederationFile;
 import org.nareva.config.NodeConfig;
@@ -51,7 +48,6 @@ import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.Safetensors;
 import org.nareva.tensors.TensorLayout;
 import org.nareva.tensors.TensorLayout.Tensor;
-import org.opentest4j.MultipleFailuresError;
 
 @Timeout(120)
 class CommandTrainerTest {
@@ -528,8 +524,15 @@ class CommandTrainerTest {
 
   /** A site declines for free only after a {@link TrainerSetupException}. */
   @ParameterizedTest
-  @CsvSource({"none, code", "bubblewrap, code", "none, bash", "bubblewrap, bash", "bubblewrap, data"})
-  void processThatCannotBeCreatedIsASetupFailure(String sandbox, String missingName) throws Exception {
+  @CsvSource({
+    "none, code",
+    "bubblewrap, code",
+    "none, bash",
+    "bubblewrap, bash",
+    "bubblewrap, data"
+  })
+  void processThatCannotBeCreatedIsASetupFailure(String sandbox, String missingName)
+      throws Exception {
     program = Files.createSymbolicLink(code.resolve("bash"), Path.of("/bin/bash")).toString();
     Path data = Files.createDirectory(directory.resolve("data"));
     NodeConfig site = createSite(sandbox, COPY_TRAINED, "read_paths = ['data']");
@@ -572,7 +575,10 @@ class CommandTrainerTest {
 
     assertThat(
             BubblewrapJvm.runMain(
-                List.of("--size", 1 << 20, "--tmpfs", data), FullDiskMain.class, site.getFile(), code))
+                List.of("--size", 1 << 20, "--tmpfs", data),
+                FullDiskMain.class,
+                site.getFile(),
+                code))
         .contains("[0.5, 0.0, -2.0]");
   }
 
@@ -581,10 +587,12 @@ class CommandTrainerTest {
     public static void main(String[] arguments) throws Exception {
       NodeConfig site = NodeConfig.load(Path.of(arguments[0]));
       Trainer trainer = SiteNode.createTrainer(site);
-      var update = new FutureTask<>(() -> trainer.computeUpdate(MODEL, 1, TimeBudget.createUnlimited()));
+      var update =
+          new FutureTask<>(() -> trainer.computeUpdate(MODEL, 1, TimeBudget.createUnlimited()));
       Thread.ofPlatform().daemon().start(update);
       waitUntil(() -> update.isDone() || CommandTrainer.getLogFile(site, 1).toFile().length() > 0);
-      assertThatThrownBy(() -> Files.write(site.getDataDirectory().resolve("filler"), new byte[1 << 20]))
+      assertThatThrownBy(
+              () -> Files.write(site.getDataDirectory().resolve("filler"), new byte[1 << 20]))
           .hasMessageContaining("No space");
       Files.createFile(Path.of(arguments[1], "disk-is-full"));
       System.out.println(Arrays.toString(update.get()));

@@ -135,7 +135,8 @@ final class DropoutUpstream implements Upstream {
   }
 
   @Override
-  public void downloadAsReader(BlobRef blob, long offset, Sink sink) throws IOException, InterruptedException {
+  public void downloadAsReader(BlobRef blob, long offset, Sink sink)
+      throws IOException, InterruptedException {
     delegate.downloadAsReader(blob, offset, sink);
   }
 
