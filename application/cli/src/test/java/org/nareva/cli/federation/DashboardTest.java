@@ -333,7 +333,7 @@ class DashboardTest {
       federation.stopNode("national-0");
       DurableFiles.deleteRecursively(federation.getStartedConfig("national-0").getDataDirectory());
       runSuccessfully("restore", national, backup);
-      federation.isMethodBlocked = "ReadChain"::equals;
+      federation.isMethodBlocked = "ClaimEpoch"::equals;
       federation.startNode("national-0");
       federation.awaitLeaderStatus(status -> !status.getRecoveryProgress().isEmpty());
       JsonNode recovering = fetchState(federation, "national-0");

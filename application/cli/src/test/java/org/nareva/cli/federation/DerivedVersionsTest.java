@@ -130,9 +130,7 @@ class DerivedVersionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a leader discards only a round's miscomputed version",
-      withExceptions = MultipleFailuresError.class)
+  
   void honestSuccessorDiscardsARecordThatNoOperatorSigned() throws Exception {
     String leaderId = federation.awaitLeaderStatus(_ -> true).getNodeId();
     var leader = new ScriptedLeader(federation.getAggregator(leaderId));
@@ -142,34 +140,31 @@ class DerivedVersionsTest {
     ScriptedLeader successor =
         findLeader(NATIONAL_IDS.stream().filter(id -> !id.equals(leaderId)).toList());
 
-    // No event marks a discard that never starts.
-    long endNanos = System.nanoTime() + Duration.ofSeconds(5).toNanos();
-    waitUntil(
-        () ->
-            !successor.getState().getVersionsList().contains(forged.toByteString())
-                || System.nanoTime() - endNanos >= 0);
-
-    assertSoftly(
-        softly ->
-            softly
-                .assertThat(successor.getState().getVersionsList())
-                .doesNotContain(forged.toByteString()));
+    waitUntil(() -> !successor.getState().getVersionsList().contains(forged.toByteString()));
+ assertThat(federation.getLatestVersion().getNumber()).isZero();
   }
 
   @Test
-  void noReplicaSignsTheSuccessorOfAFalseLoss() throws Exception {
-    federation.isMethodBlocked = "SignCheckpoint"::equals;
+  void leaderGetsOnlyOneOfTwoValidRecordsSigned() throws Exception {
+    federation.isMethodBlocked = "StoreCertificate"::equals;
     ScriptedLeader leader = findLeader();
-    Version signed = leader.republishInitial(getOperator());
-    NATIONAL_IDS.forEach(id -> requestSignature(id, signed));
+    Version first = leader.republishInitial(getOperator());
+    NATIONAL_IDS.forEach(id -> requestSignature(id, first, /* isEndorsement= */ true));
+    for (String id : NATIONAL_IDS) {
+      assertThatThrownBy(() -> requestSignature(id, first, /* isEndorsement= */ false)).hasMessageContaining("5 key holders");
+    }
 
     leader.commitCommand(Commands.createRecovery(RecoveryCommand.newBuilder().setLoseFiles(1)));
-    Version.Builder other = signed.toBuilder().setRequestId(ByteString.copyFrom(new byte[16]));
+    Version.Builder other = first.toBuilder().setRequestId(ByteString.copyFrom(new byte[16]));
     other.setOperatorApproval(OperatorApprovals.sign(getOperator(), other));
-    leader.commitCommand(
-        Commands.forRound(0).setPublishModel(other.build().toByteString()).build());
+    leader.commitCommand(Commands.forRound(0).setPublishModel(other.build().toByteString()).build());
+    federation.isMethodBlocked = _ -> false;
 
-    assertNoReplicaSigns(other.build(), "has signed another record");
+    Version served = waitUntil(federation::getLatestVersion, version -> version.getNumber() == 1);
+    Version rival = served.equals(first) ? other.build() : first;
+    for (String id : NATIONAL_IDS) {
+      assertThatThrownBy(() -> requestSignature(id, rival, /* isEndorsement= */ false)).hasMessageContaining("BUSY");
+    }
   }
 
   @Test
@@ -224,9 +219,9 @@ class DerivedVersionsTest {
     BlobRef summary = Derivations.getPending(leader.getState(), 1).getSummaries(0).getPayload();
     restartWithoutFiles(version, Derivations.getInputFiles(version));
     federation.isMethodBlocked = _ -> false;
-    assertThat(federation.getLatestVersion()).isEqualTo(version);
+    waitUntil(() -> federation.getLatestVersion().equals(version));
 
-    // The version is now witnessed, so it is signed and derived again without its summary.
+    // The version is now served, so it is signed and derived again without its summary.
     waitUntil(() -> NATIONAL_IDS.stream().noneMatch(id -> Files.exists(getFile(id, summary))));
     restartWithoutFiles(version, List.of());
     assertThat(federation.getLatestVersion()).isEqualTo(version);
@@ -244,7 +239,7 @@ class DerivedVersionsTest {
     while (leader.getState().getVersionsCount() < recordCount) {
       leader.republishInitial(operator);
     }
-    assertThat(federation.getLatestVersion().getNumber()).isEqualTo(recordCount - 1);
+    waitUntil(() -> federation.getLatestVersion().getNumber() == recordCount - 1);
     for (String id : NATIONAL_IDS) {
       federation.stopNode(id);
       long startNanos = System.nanoTime();
@@ -359,14 +354,14 @@ class DerivedVersionsTest {
     }
   }
 
-  /** Fails if the replica signs {@code version}. */
+  /** Fails if the replica endorses {@code version}. */
   private String getRefusalMessage(String replicaId, Version version) {
-    return assertThatThrownBy(() -> requestSignature(replicaId, version)).actual().toString();
+    return assertThatThrownBy(() -> requestSignature(replicaId, version, /* isEndorsement= */ true)).actual().toString();
   }
 
-  private void requestSignature(String replicaId, Version version) {
+  private void requestSignature(String replicaId, Version version, boolean isEndorsement) {
     NodeConfig replica = federation.getStartedConfig(replicaId);
-    var request = SignatureRequest.newBuilder().setRecord(version.toByteString()).build();
+    var request = SignatureRequest.newBuilder().setRecord(version.toByteString()).setIsEndorsement(isEndorsement).build();
     ManagedChannel channel = Channels.open(replica, replica.getSelf());
     try {
       var _ = AggregatorGrpc.newBlockingStub(channel).signVersion(request);

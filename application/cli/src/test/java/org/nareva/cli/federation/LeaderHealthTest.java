@@ -192,17 +192,13 @@ class LeaderHealthTest {
   void leaderReportsNoLatestVersionWhileItsFirstTermIsUnconfirmed() throws Exception {
     createFederation(List.of(8), 1, InProcessFederation.DIMENSION);
     List<String> ids = List.of("national-0", "national-1", "national-2");
-    federation.startNode("region-0-replica-0");
+federation.startKeyHolders(); federation.startNode("region-0-replica-0");
     for (String id : ids) {
       federation.startNode(id);
     }
     federation.awaitLeaderStatus(status -> status.getRecoveryProgress().isEmpty());
-    federation.stopNode("region-0-replica-0");
-    for (String id : ids) {
-      federation.stopNode(id);
-      // The next leader's probe of its peers then lasts until its timeout.
-      apiNetwork.findInboundLinks(id).forEach(link -> link.fault = FaultyNetwork.Fault.DROP);
-    }
+    federation.isMethodBlocked = "ClaimEpoch"::equals;
+ for (String id : ids) { federation.stopNode(id); }
 
     for (String id : ids) {
       federation.startNode(id);

@@ -91,7 +91,7 @@ class LostRoundKeysTest {
       InProcessFederation.waitUntil(
           () ->
               federation.getAggregator(regionalId).getStatus().getConnectedChildren() == 8
-                  && federation.getAggregator("national-0").getStatus().getReady());
+                  && federation.getAggregator("national-0").getStatus().getLeader());
       // A site that had the spec would draw its release within this time.
       Thread.sleep(Duration.ofSeconds(2));
       assertThat(federation.releases).isEmpty();

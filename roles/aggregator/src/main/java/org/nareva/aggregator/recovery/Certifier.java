@@ -1,5 +1,6 @@
 package org.nareva.aggregator.recovery;
 
+import org.nareva.protocol.v1.HolderReport;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -240,19 +241,26 @@ public final class Certifier {
   /** Claims a new epoch whenever a holder is empty or has a later one. Runs until interrupted. */
   public void checkHolders() throws InterruptedException {
     var backoff = new ExponentialBackoff(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL);
+    List<String> previousIds = List.of();
     while (true) {
       backoff.sleep();
       Session current = session.get();
-      if (current != null
-          && holders.fetchReports().stream()
-              .anyMatch(
-                  report ->
-                      HolderReports.isEmpty(report)
-                          || report.getEpoch() > current.epoch.number())) {
+      if (current == null) {
+        continue;
+      }
+      List<String> holderIds =
+          holders.fetchReports().stream()
+              .filter(report -> HolderReports.isEmpty(report) || report.getEpoch() > current.epoch.number())
+              .map(HolderReport::getHolderId)
+              .toList();
+      if (!holderIds.isEmpty()) {
         endSession(current);
-      } else {
+      }
+      // A holder that a claim does not repair must not cause one at every check.
+      if (holderIds.isEmpty() || !holderIds.equals(previousIds)) {
         backoff.reset();
       }
+      previousIds = holderIds;
     }
   }
 

@@ -127,7 +127,7 @@ public final class NationalRole implements TierRole {
     holderConnections = new HolderConnections(replica.config);
     var checkpoints =
         new CheckpointClient(holderConnections, replica::getRoster, new SecureRandom());
-    var invalidVersions = new InvalidVersions(replica, signatures, deriver);
+    var invalidVersions = new InvalidVersions(replica, signatures);
     var recovery =
         new NationalRecovery(
             replica, checkpoints, keyHolders, regions, fileRepair, invalidVersions);

@@ -120,11 +120,10 @@ public final class SignatureCollector implements AutoCloseable {
     }
   }
 
-  /** Returns whether a majority has refused {@code record} with INTEGRITY_FAILURE. */
-  public boolean isRejectedByMajority(ByteString record) {
+  /** Returns whether this replica and a majority have refused to endorse {@code record}. */
+ public boolean isRejected(ByteString record) {
     SignatureSet set = endorsementsByRecord.get(record);
-    return set != null
-        && set.rejectingReplicaIds.size() >= VersionSignatures.getQuorumSize(replica.getRoster());
+    return set != null && set.rejectingReplicaIds.contains(replica.config.getSelf().id()) && set.rejectingReplicaIds.size() >= VersionSignatures.getQuorumSize(replica.getRoster());
   }
 
   @Override
@@ -153,7 +152,7 @@ public final class SignatureCollector implements AutoCloseable {
       } catch (IOException | RuntimeException e) {
         set.failuresByReplica.put(replicaId, String.valueOf(e.getMessage()));
         if (Refusals.find(e)
-                .filter(refusal -> refusal.getReason() == Reason.INTEGRITY_FAILURE)
+                .filter(refusal -> !refusal.isRetryable())
                 .isPresent()
             && set.rejectingReplicaIds.add(replicaId)) {
           replica.applied.stateChanged.raise();

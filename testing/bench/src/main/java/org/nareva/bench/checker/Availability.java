@@ -95,12 +95,12 @@ final class Availability {
   /** Returns whether the servers meet the conditions of P8. */
   boolean hasHealthyServers() {
     return isHealthy(HistoryIndex.NATIONAL_GROUP)
-        && 2 * listHealthyRegions().size() > history.getRegions().size()
+        && !listHealthyRegions().isEmpty()
         && streamFaultyKeyHolders().count() <= MAX_FAULTY_KEY_HOLDERS;
   }
 
   /**
-   * Returns whether too few key holders or regions are reachable to unmask and witness a version.
+   * Returns whether too few key holders or regions are reachable to unmask and store a version.
    */
   boolean preventsVersions() {
     long downRegionCount =
@@ -112,7 +112,7 @@ final class Availability {
         IntStream.range(0, KEY_HOLDER_COUNT)
             .filter(index -> isUnreachable("keyholder-" + index))
             .count();
-    return 2 * downRegionCount > history.getRegions().size()
+    return downRegionCount == history.getRegions().size()
         || downKeyHolderCount > MAX_FAULTY_KEY_HOLDERS;
   }
 

@@ -145,6 +145,17 @@ public sealed interface HistoryEvent {
       implements HistoryEvent {}
 
   /**
+   * A key holder granted an epoch, or voted for a checkpoint whose last record is {@code version}.
+   * {@code startSequence} is the process's last sequence number when the request arrived.
+   */
+  record HolderVoted(String node, Step step, long startSequence, long epoch, long version, String recordHash) implements HistoryEvent {
+    public enum Step { GRANT, SIGN, STORE }
+  }
+
+  /** A regional replica confirmed that its group stores the replay files of a record. */
+  record FilesCopied(String node, String recordHash) implements HistoryEvent {}
+
+  /**
    * A read of the latest version succeeded. {@code startSequence} is the process's last sequence
    * number when the request started.
    */

@@ -1,5 +1,12 @@
 package org.nareva.bench.history;
 
+import org.nareva.protocol.v1.CertificateRequest;
+import org.nareva.protocol.v1.Checkpoint;
+import org.nareva.protocol.v1.CopyVersionRequest;
+import org.nareva.protocol.v1.HolderReply;
+import org.nareva.protocol.v1.HolderReport;
+import org.nareva.protocol.v1.Proposal;
+import org.nareva.protocol.v1.Vote;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
@@ -18,6 +25,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.bench.history.HistoryEvent.ApprovalRequested;
+import org.nareva.bench.history.HistoryEvent.FilesCopied;
+import org.nareva.bench.history.HistoryEvent.HolderVoted;
 import org.nareva.bench.history.HistoryEvent.HeaderInfo;
 import org.nareva.bench.history.HistoryEvent.MarkerFound;
 import org.nareva.bench.history.HistoryEvent.PayloadSampled;
@@ -116,7 +125,8 @@ public final class ServerObserver implements ServerInterceptor {
   }
 
   private final class ObservedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
-    private volatile @Nullable UnmaskRequest unmaskRequest;
+    private final long startSequence = recorder.getSequence();
+ private volatile @Nullable Object lastRequest;
     private int previousChunkSize = -1;
 
     ObservedCall(ServerCall<Q, R> delegate) {
@@ -134,26 +144,43 @@ public final class ServerObserver implements ServerInterceptor {
         recordChunk(chunk);
         return;
       }
-      scan(((MessageLite) request).toByteString());
+      lastRequest = request;
+scan(((MessageLite) request).toByteString());
       if (national && request instanceof Offer offer) {
         var headers = Documents.parseHeaders(offer.getHeadersList());
         recorder.append(new SummaryOffered(node, childId.get(), offer.getRound(), headers));
       } else if (request instanceof ApproveRequest approve) {
         recordApprovalRequest(approve);
-      } else if (request instanceof UnmaskRequest unmask) {
-        unmaskRequest = unmask;
       }
     }
 
     private void recordResponse(Object response) throws IOException {
-      UnmaskRequest request = unmaskRequest;
+      Object request = lastRequest;
       if (response instanceof Reservation reservation && reservation.hasReceipt()) {
         recordResponse(reservation.getReceipt());
       } else if (national && response instanceof Receipt receipt) {
         recorder.append(new SummaryAccepted(node, receipt.getChildId(), receipt.getRound()));
-      } else if (response instanceof ShareSum && request != null) {
-        recordShareSum(request);
+      } else if (request instanceof UnmaskRequest unmask) {
+        recordShareSum(unmask);
+      } else if (request instanceof CopyVersionRequest copy) {
+        recorder.append(new FilesCopied(node, Documents.computeHash(copy.getRecord())));
+      } else if (response instanceof HolderReply reply) {
+        HolderReport report = HolderReport.parseFrom(reply.getReport().getBody());
+        if (report.getIsGrant()) {
+          recorder.append(new HolderVoted(node, HolderVoted.Step.GRANT, startSequence, report.getEpoch(), 0, ""));
+        }
+      } else if (response instanceof Vote vote && !vote.getSignature().isEmpty()) {
+        if (request instanceof Proposal proposal) {
+          recordVote(HolderVoted.Step.SIGN, proposal.getCheckpoint());
+        } else if (request instanceof CertificateRequest store) {
+          recordVote(HolderVoted.Step.STORE, store.getCertificate().getCheckpoint());
+        }
       }
+    }
+
+    private void recordVote(HolderVoted.Step step, ByteString bytes) throws IOException {
+      Checkpoint checkpoint = Checkpoint.parseFrom(bytes);
+      recorder.append(new HolderVoted(node, step, startSequence, checkpoint.getEpoch(), checkpoint.getRecordCount() - 1, Documents.toHex(checkpoint.getRecordHash())));
     }
 
     private void recordChunk(UploadChunk chunk) {

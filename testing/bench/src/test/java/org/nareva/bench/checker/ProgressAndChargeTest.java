@@ -68,7 +68,7 @@ class ProgressAndChargeTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"national0 national1", "a0 a1 b0 b1", "keyholder-0 keyholder-1 keyholder-2"})
+      strings = {"national0 national1", "a0 a1 b0 b1 c0 c1", "keyholder-0 keyholder-1 keyholder-2"})
   void countsFromEndOfOutage(String nodes) {
     startFault(1, "pause", nodes.split(" ", -1));
     append(500, new FaultEnded(1, "pause", List.of(nodes.split(" ", -1))));
@@ -93,7 +93,7 @@ class ProgressAndChargeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"a0 a1 b0 b1", "keyholder-0 keyholder-1 keyholder-2"})
+  @ValueSource(strings = {"a0 a1 b0 b1 c0 c1", "keyholder-0 keyholder-1 keyholder-2"})
   void reportsPaymentUnderSpecIssuedDuringOutage(String nodes) {
     startFault(10, "kill", nodes.split(" ", -1));
     append(39, new SpecIssued(1));
@@ -106,8 +106,8 @@ class ProgressAndChargeTest {
 
   @ParameterizedTest
   @CsvSource({
-    "isolate, a0 a1 b0 b1",
-    "partition, a0 a1 a2 b0 b1 b2",
+    "isolate, a0 a1 b0 b1 c0 c1",
+    "partition, a0 a1 a2 b0 b1 b2 c0 c1 c2",
     "partition, keyholder-0 keyholder-1 keyholder-2"
   })
   void reportsPaymentUnderSpecIssuedDuringPartition(String action, String nodeNames) {

@@ -1,5 +1,16 @@
 package org.nareva.bench.history;
 
+import org.nareva.protocol.v1.CertificateRequest;
+import org.nareva.protocol.v1.Checkpoint;
+import org.nareva.protocol.v1.CheckpointsGrpc;
+import org.nareva.protocol.v1.ClaimRequest;
+import org.nareva.protocol.v1.CopiesGrpc;
+import org.nareva.protocol.v1.CopyVersionReply;
+import org.nareva.protocol.v1.CopyVersionRequest;
+import org.nareva.protocol.v1.HolderReply;
+import org.nareva.protocol.v1.HolderReport;
+import org.nareva.protocol.v1.Proposal;
+import org.nareva.protocol.v1.Vote;
 import static org.nareva.bench.history.MockRound.createRef;
 
 import com.google.protobuf.ByteString;
@@ -43,7 +54,9 @@ final class MockFederation implements AutoCloseable {
   private static final Map<String, Integer> SITE_COUNTS =
       new TreeMap<>(Map.of("region-0", 9, "region-1", 8));
 
-  private final Path directory;
+  private static final Vote VOTE = Vote.newBuilder().setSignature(ByteString.copyFromUtf8("vote")).build();
+
+ private final Path directory;
   private final Recorder recorder;
   private final Map<String, List<MockSite>> sitesByRegion = new TreeMap<>();
   private final List<MockReplica> replicas = new ArrayList<>();
@@ -217,6 +230,44 @@ final class MockFederation implements AutoCloseable {
         ShareSum.getDefaultInstance());
   }
 
+  private void certifyRecord(MockRound round, ByteString record) {
+    Scenario scenario = round.scenario();
+    if (scenario != Scenario.SERVED_WITHOUT_REGIONAL_COPY) {
+      MockCalls.runServerCall(
+          new ServerObserver(recorder, "region-0-replica-0", false, () -> "national"),
+          CopiesGrpc.getCopyVersionMethod(),
+          List.of(CopyVersionRequest.newBuilder().setRecord(record).build()),
+          CopyVersionReply.getDefaultInstance());
+    }
+    Checkpoint.Builder checkpoint = Checkpoint.newBuilder().setEpoch(1).setRecordCount(round.number() + 1).setRecordHash(createRef(record).getHash());
+    if (scenario == Scenario.HOLDER_IGNORES_LATER_EPOCH) {
+      ByteString report = HolderReport.newBuilder().setEpoch(2).setIsGrant(true).build().toByteString();
+      MockCalls.runServerCall(
+          observeHolder(0),
+          CheckpointsGrpc.getClaimEpochMethod(),
+          List.of(ClaimRequest.getDefaultInstance()),
+          HolderReply.newBuilder().setReport(Signed.newBuilder().setBody(report)).build());
+    } else if (scenario == Scenario.HOLDER_SIGNS_TWO_RECORDS) {
+      signCheckpoint(0, checkpoint.clone().setRecordHash(ByteString.copyFromUtf8("rival")));
+    }
+    for (int index = scenario == Scenario.CERTIFICATE_AT_FOUR_HOLDERS ? 1 : 0; index < 5; index++) {
+      checkpoint.setEpoch(scenario == Scenario.CERTIFICATES_OF_TWO_EPOCHS && index > 2 ? 2 : 1);
+      signCheckpoint(index, checkpoint);
+      var request = CertificateRequest.newBuilder();
+      request.getCertificateBuilder().setCheckpoint(checkpoint.build().toByteString());
+      MockCalls.runServerCall(observeHolder(index), CheckpointsGrpc.getStoreCertificateMethod(), List.of(request.build()), VOTE);
+    }
+  }
+
+  private void signCheckpoint(int holderIndex, Checkpoint.Builder checkpoint) {
+    Proposal proposal = Proposal.newBuilder().setCheckpoint(checkpoint.build().toByteString()).build();
+    MockCalls.runServerCall(observeHolder(holderIndex), CheckpointsGrpc.getSignCheckpointMethod(), List.of(proposal), VOTE);
+  }
+
+  private ServerObserver observeHolder(int index) {
+    return new ServerObserver(recorder, "keyholder-" + index, false, () -> "national");
+  }
+
   private void publishVersion(MockRound round, Manifest manifest, int[] aggregate)
       throws Exception {
     Scenario scenario = round.scenario();
@@ -249,6 +300,7 @@ final class MockFederation implements AutoCloseable {
             .build()
             .toByteString();
     previousHash = createRef(record).getHash();
+ certifyRecord(round, record);
     ByteString description = describeVersion(round.number(), record, artifacts, headers);
     for (MockReplica replica : replicas) {
       artifacts.forEach((name, bytes) -> replica.responses.put(round.number() + "/" + name, bytes));

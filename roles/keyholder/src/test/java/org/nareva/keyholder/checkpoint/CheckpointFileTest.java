@@ -1,0 +1,93 @@
+package org.nareva.keyholder.checkpoint;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+class CheckpointFileTest {
+  private static final ByteString FIRST = ByteString.copyFromUtf8("first");
+  private static final ByteString SECOND = ByteString.copyFromUtf8("second\0\0");
+
+  @TempDir Path directory;
+
+  @Test
+  void interruptedWriteLeavesThePreviousValues() throws IOException {
+    int firstSize = writeTwoFrames();
+    byte[] content = Files.readAllBytes(getFile());
+    assertThat(new CheckpointFile(directory).get("key")).isEqualTo(SECOND);
+
+    for (int size = firstSize; size < content.length - 2; size++) {
+      byte[] prefix = Arrays.copyOf(content, size);
+      for (byte[] torn : List.of(prefix, Arrays.copyOf(prefix, content.length))) {
+        Files.write(getFile(), torn);
+        var store = new CheckpointFile(directory);
+        assertThat(store.get("key")).as("size %d", size).isEqualTo(FIRST);
+        store.putAll(Map.of("other", SECOND));
+        assertThat(new CheckpointFile(directory).get("other")).isEqualTo(SECOND);
+      }
+    }
+  }
+
+  @Test
+  void damageIsNeverReadAsAnEarlierState() throws IOException {
+    writeTwoFrames();
+    new CheckpointFile(directory).putAll(Map.of("key", FIRST));
+    var store = new CheckpointFile(directory);
+    store.putAll(Map.of("key", SECOND));
+    store.putAll(Map.of("key", FIRST));
+    store.putAll(Map.of("last", FIRST));
+    byte[] content = Files.readAllBytes(getFile());
+
+    for (int index = 0; index < content.length; index++) {
+      byte[] damaged = content.clone();
+      damaged[index] ^= 0x40;
+      Files.write(getFile(), damaged);
+      assertThatThrownBy(() -> new CheckpointFile(directory), "index %d", index).hasMessageContaining("is damaged");
+    }
+  }
+
+  @Test
+  void fileStaysBounded() throws IOException {
+    var store = new CheckpointFile(directory);
+    ByteString value = ByteString.copyFromUtf8("x".repeat(1 << 20));
+
+    for (int count = 0; count < 12; count++) {
+      store.putAll(Map.of("key", value, "count " + count, FIRST));
+    }
+
+    assertThat(Files.size(getFile())).isLessThan(6 << 20);
+    assertThat(new CheckpointFile(directory).get("count 0")).isEqualTo(FIRST);
+  }
+
+  @Test
+  void failedWriteChangesNothingAndTheNextRewritesTheFile() throws IOException {
+    var store = new CheckpointFile(directory);
+    store.putAll(Map.of("key", FIRST));
+    Files.delete(getFile());
+
+    assertThatThrownBy(() -> store.putAll(Map.of("key", SECOND))).hasMessageContaining("STORAGE_FAILURE");
+    store.putAll(Map.of("other", SECOND));
+
+    assertThat(new CheckpointFile(directory).get("key")).isEqualTo(FIRST);
+  }
+
+  /** Returns the size of the first frame. */
+  private int writeTwoFrames() throws IOException {
+    var store = new CheckpointFile(directory);
+    store.putAll(Map.of("key", FIRST));
+    int firstSize = (int) Files.size(getFile());
+    store.putAll(Map.of("key", SECOND));
+    return firstSize;
+  }
+
+  private Path getFile() {
+    return directory.resolve(CheckpointFile.FILE_NAME);
+  }
+}
