@@ -1,5 +1,8 @@
 package org.nareva.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
@@ -28,15 +31,15 @@ import org.nareva.protocol.v1.EpochClaim;
 import org.nareva.protocol.v1.HolderReply;
 import org.nareva.protocol.v1.ReplicaSignature;
 import org.nareva.protocol.v1.Version;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 /** What the real key holders refuse a national leader that has every national endorsement. */
 class DishonestLeaderTest {
   private static Federation federation;
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final SimulatedHolders holders = new SimulatedHolders(federation, random);
-  private final CheckpointClient client = new CheckpointClient(holders, () -> federation.roster, random);
+  private final CheckpointClient client =
+      new CheckpointClient(holders, () -> federation.roster, random);
   private final List<ByteString> genesis = extendChain(List.of(), "genesis");
   private Epoch epoch;
   private long sequence;
@@ -58,7 +61,8 @@ class DishonestLeaderTest {
   void oneEpochCertifiesOneRecordOfANumber() throws InterruptedException {
     signChain(extendChain(genesis, "first"));
 
-    assertThatThrownBy(() -> signChain(extendChain(genesis, "rival"))).hasMessageContaining("does not extend the last one signed");
+    assertThatThrownBy(() -> signChain(extendChain(genesis, "rival")))
+        .hasMessageContaining("does not extend the last one signed");
   }
 
   @Test
@@ -66,7 +70,8 @@ class DishonestLeaderTest {
     client.storeCertificate(signChain(extendChain(genesis, "first")));
     epoch = client.claimEpoch(List.of());
 
-    assertThatThrownBy(() -> signChain(extendChain(genesis, "rival"))).hasMessageContaining("omits certified version 1");
+    assertThatThrownBy(() -> signChain(extendChain(genesis, "rival")))
+        .hasMessageContaining("omits certified version 1");
     assertThatThrownBy(() -> signChain(genesis)).hasMessageContaining("omits certified version 1");
   }
 
@@ -83,19 +88,26 @@ class DishonestLeaderTest {
   void epochCannotBeSkippedOrUsedWithoutGrants() {
     ByteString claim = EpochClaim.newBuilder().setEpoch(epoch.number() + 2).build().toByteString();
     ClaimRequest request =
-        ClaimRequest.newBuilder().setClaim(claim).addAllReports(Lists.transform(epoch.grants(), HolderReply::getReport)).build();
+        ClaimRequest.newBuilder()
+            .setClaim(claim)
+            .addAllReports(Lists.transform(epoch.grants(), HolderReply::getReport))
+            .build();
     epoch = new Epoch(epoch.number() + 1, epoch.grants(), epoch.certificate());
 
-    assertThat(callHolders(holder -> holder.claimEpoch(request))).hasSize(7).allMatch(text -> text.contains("reports allow 2"));
+    assertThat(callHolders(holder -> holder.claimEpoch(request)))
+        .hasSize(7)
+        .allMatch(text -> text.contains("reports allow 2"));
     assertThatThrownBy(() -> signChain(genesis)).hasMessageContaining("reports establish 1");
   }
 
   @Test
   void keysOutsideTheRosterEndorseNothing() {
     List<ByteString> chain = extendChain(genesis, "forged");
-    ReplicaSignature revoked = Certificates.signEndorsement(Identity.generate("national-0"), chain.getLast());
+    ReplicaSignature revoked =
+        Certificates.signEndorsement(Identity.generate("national-0"), chain.getLast());
 
-    assertThatThrownBy(() -> signChain(chain, revoked)).hasMessageContaining("endorsements of 0 national");
+    assertThatThrownBy(() -> signChain(chain, revoked))
+        .hasMessageContaining("endorsements of 0 national");
   }
 
   @Test
@@ -103,7 +115,8 @@ class DishonestLeaderTest {
     Certificate.Builder certificate = signChain(extendChain(genesis, "first")).toBuilder();
     Stream.of(0, 1, 2).forEach(index -> certificate.removeSignatures("keyholder-" + index));
 
-    assertThatThrownBy(() -> client.storeCertificate(certificate.build())).hasMessageContaining("votes of 4 key holders");
+    assertThatThrownBy(() -> client.storeCertificate(certificate.build()))
+        .hasMessageContaining("votes of 4 key holders");
   }
 
   @Test
@@ -121,14 +134,24 @@ class DishonestLeaderTest {
     Checkpoint certified = Certificates.getCheckpoint(client.claimEpoch(List.of()).certificate());
     assertThat(holders.countEmpty()).isZero();
 
-    federation.roster.getKeyHolders().stream().skip(1).map(Member::id).forEach(holders.unreachableIds::add);
-    assertThat(new CheckpointClient(holders, () -> federation.roster, random).fetchRecords(certified, 0)).isEqualTo(chain);
+    federation.roster.getKeyHolders().stream()
+        .skip(1)
+        .map(Member::id)
+        .forEach(holders.unreachableIds::add);
+    assertThat(
+            new CheckpointClient(holders, () -> federation.roster, random)
+                .fetchRecords(certified, 0))
+        .isEqualTo(chain);
   }
 
   /** Returns the refusals. */
   private List<String> callHolders(Function<CheckpointHolder, Object> call) {
     return holders
-        .callAll(federation.roster.getKeyHolders(), (_, holder) -> call.apply(holder), _ -> false, Duration.ZERO)
+        .callAll(
+            federation.roster.getKeyHolders(),
+            (_, holder) -> call.apply(holder),
+            _ -> false,
+            Duration.ZERO)
         .refusals()
         .values()
         .stream()
@@ -137,10 +160,13 @@ class DishonestLeaderTest {
   }
 
   private Certificate signChain(List<ByteString> chain) throws InterruptedException {
-    return signChain(chain, Certificates.signEndorsement(federation.identities.get("national-0"), chain.getLast()));
+    return signChain(
+        chain,
+        Certificates.signEndorsement(federation.identities.get("national-0"), chain.getLast()));
   }
 
-  private Certificate signChain(List<ByteString> chain, ReplicaSignature endorsement) throws InterruptedException {
+  private Certificate signChain(List<ByteString> chain, ReplicaSignature endorsement)
+      throws InterruptedException {
     Checkpoint checkpoint =
         Checkpoint.newBuilder()
             .setFederation(federation.roster.getFederation())
@@ -150,7 +176,8 @@ class DishonestLeaderTest {
             .setRecordHash(Hashes.compute(chain.getLast()))
             .setRosterFileHash(Hashes.compute(federation.roster.toBytes()))
             .build();
-    return client.signCheckpoint(epoch, checkpoint, Certificate.getDefaultInstance(), chain, List.of(endorsement));
+    return client.signCheckpoint(
+        epoch, checkpoint, Certificate.getDefaultInstance(), chain, List.of(endorsement));
   }
 
   private static List<ByteString> extendChain(List<ByteString> chain, String content) {

@@ -79,7 +79,7 @@ class AuthorizationTest {
             operatorMethods);
     try (var federation = new InProcessFederation(directory, List.of(8, 8), 1, 1)) {
       federation.startKeyHolders();
-federation.startNode("national-0");
+      federation.startNode("national-0");
       federation.startNode(REGION_ID);
       federation.startNode("region-1-replica-0");
       federation.control(ControlRequest.newBuilder().setSetPaused(true));

@@ -2,7 +2,6 @@ package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.cli.federation.Consortium.runSuccessfully;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
@@ -23,7 +22,6 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.ScriptedLeader;
 import org.nareva.aggregator.ScriptedLeader.Forgery;
@@ -47,7 +45,6 @@ import org.nareva.protocol.v1.SignatureRequest;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.DurableFiles;
 import org.nareva.transport.Channels;
-import org.opentest4j.MultipleFailuresError;
 
 /** Three national replicas derive a round's version, under a scripted leader and after crashes. */
 @SuppressWarnings("NullAway.Init")
@@ -130,7 +127,6 @@ class DerivedVersionsTest {
   }
 
   @Test
-  
   void honestSuccessorDiscardsARecordThatNoOperatorSigned() throws Exception {
     String leaderId = federation.awaitLeaderStatus(_ -> true).getNodeId();
     var leader = new ScriptedLeader(federation.getAggregator(leaderId));
@@ -141,7 +137,7 @@ class DerivedVersionsTest {
         findLeader(NATIONAL_IDS.stream().filter(id -> !id.equals(leaderId)).toList());
 
     waitUntil(() -> !successor.getState().getVersionsList().contains(forged.toByteString()));
- assertThat(federation.getLatestVersion().getNumber()).isZero();
+    assertThat(federation.getLatestVersion().getNumber()).isZero();
   }
 
   @Test
@@ -151,19 +147,22 @@ class DerivedVersionsTest {
     Version first = leader.republishInitial(getOperator());
     NATIONAL_IDS.forEach(id -> requestSignature(id, first, /* isEndorsement= */ true));
     for (String id : NATIONAL_IDS) {
-      assertThatThrownBy(() -> requestSignature(id, first, /* isEndorsement= */ false)).hasMessageContaining("5 key holders");
+      assertThatThrownBy(() -> requestSignature(id, first, /* isEndorsement= */ false))
+          .hasMessageContaining("5 key holders");
     }
 
     leader.commitCommand(Commands.createRecovery(RecoveryCommand.newBuilder().setLoseFiles(1)));
     Version.Builder other = first.toBuilder().setRequestId(ByteString.copyFrom(new byte[16]));
     other.setOperatorApproval(OperatorApprovals.sign(getOperator(), other));
-    leader.commitCommand(Commands.forRound(0).setPublishModel(other.build().toByteString()).build());
+    leader.commitCommand(
+        Commands.forRound(0).setPublishModel(other.build().toByteString()).build());
     federation.isMethodBlocked = _ -> false;
 
     Version served = waitUntil(federation::getLatestVersion, version -> version.getNumber() == 1);
     Version rival = served.equals(first) ? other.build() : first;
     for (String id : NATIONAL_IDS) {
-      assertThatThrownBy(() -> requestSignature(id, rival, /* isEndorsement= */ false)).hasMessageContaining("BUSY");
+      assertThatThrownBy(() -> requestSignature(id, rival, /* isEndorsement= */ false))
+          .hasMessageContaining("BUSY");
     }
   }
 
@@ -356,12 +355,18 @@ class DerivedVersionsTest {
 
   /** Fails if the replica endorses {@code version}. */
   private String getRefusalMessage(String replicaId, Version version) {
-    return assertThatThrownBy(() -> requestSignature(replicaId, version, /* isEndorsement= */ true)).actual().toString();
+    return assertThatThrownBy(() -> requestSignature(replicaId, version, /* isEndorsement= */ true))
+        .actual()
+        .toString();
   }
 
   private void requestSignature(String replicaId, Version version, boolean isEndorsement) {
     NodeConfig replica = federation.getStartedConfig(replicaId);
-    var request = SignatureRequest.newBuilder().setRecord(version.toByteString()).setIsEndorsement(isEndorsement).build();
+    var request =
+        SignatureRequest.newBuilder()
+            .setRecord(version.toByteString())
+            .setIsEndorsement(isEndorsement)
+            .build();
     ManagedChannel channel = Channels.open(replica, replica.getSelf());
     try {
       var _ = AggregatorGrpc.newBlockingStub(channel).signVersion(request);

@@ -256,15 +256,17 @@ class EnrolmentTest {
       replaceMachine(id, () -> consortium.requestServer(id, "--role=keyholder"));
     }
     awaitVersion(_ -> true);
- for (String id : List.of("keyholder-0", "keyholder-1")) { waitUntil(federation.getKeyHolder(id)::isReady); }
- // It falls back to an old roster, which must still list one of the national replicas.
+    for (String id : List.of("keyholder-0", "keyholder-1")) {
+      waitUntil(federation.getKeyHolder(id)::isReady);
+    }
+    // It falls back to an old roster, which must still list one of the national replicas.
     consortium.installRoster(consortium.rosterFile, List.of(Path.of("keyholder-2.request")));
     consortium.publishRoster();
     federation.stopNode("keyholder-2");
     DurableFiles.deleteRecursively(consortium.getNode("keyholder-2").resolve("data"));
     federation.startNode("keyholder-2");
- waitUntil(federation.getKeyHolder("keyholder-2")::isReady);
- federation.stopNode("keyholder-5");
+    waitUntil(federation.getKeyHolder("keyholder-2")::isReady);
+    federation.stopNode("keyholder-5");
     federation.stopNode("keyholder-6");
 
     consortium.publishRoster();

@@ -1,5 +1,10 @@
 package org.nareva.cli.federation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nareva.cli.CommandResult.runCommand;
+import static org.nareva.cli.federation.Consortium.runSuccessfully;
+import static org.nareva.cli.federation.InProcessFederation.waitUntil;
+
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.net.URI;
@@ -22,15 +27,12 @@ import org.nareva.config.RootKey;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.DurableFiles;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.nareva.cli.federation.InProcessFederation.waitUntil;
-import static org.nareva.cli.CommandResult.runCommand;
-import static org.nareva.cli.federation.Consortium.runSuccessfully;
 
 /** Key holders and aggregators that lose their disks, in a federation of 2 regions. */
 class KeyHolderCheckpointTest {
   private static final String NATIONAL_ID = "national-0";
-  private static final List<String> REGION_IDS = List.of("region-0-replica-0", "region-1-replica-0");
+  private static final List<String> REGION_IDS =
+      List.of("region-0-replica-0", "region-1-replica-0");
 
   @TempDir Path directory;
   private InProcessFederation federation;
@@ -40,7 +42,8 @@ class KeyHolderCheckpointTest {
   void startFederation() throws Exception {
     federation = new InProcessFederation(directory, List.of(8, 8), 1, 1);
     operator = federation.directory.path();
-    federation.startNodes(federation.roster.getSites().stream().map(Member::id).toArray(String[]::new));
+    federation.startNodes(
+        federation.roster.getSites().stream().map(Member::id).toArray(String[]::new));
     publishModel(1);
   }
 
@@ -87,7 +90,8 @@ class KeyHolderCheckpointTest {
   void onlyTheRootReseedsThreeOrMoreHolders(int emptyCount) throws Exception {
     Version served = federation.getLatestVersion();
     Path rootKey = federation.directory.getRootKeyFile();
-    assertThat(runCommand("reseed", operator, "--root-key", rootKey).err()).contains("catch up without a reseed");
+    assertThat(runCommand("reseed", operator, "--root-key", rootKey).err())
+        .contains("catch up without a reseed");
     for (String id : REGION_IDS) {
       waitUntil(() -> federation.getAggregator(id).getStatus().getLatestVersion() == 1);
     }
@@ -101,22 +105,31 @@ class KeyHolderCheckpointTest {
     assertThat(federation.getKeyHolder("keyholder-0").isReady()).isFalse();
     Path otherKey = directory.resolve("other.key");
     RootKey.create(otherKey);
-    assertThat(runCommand("reseed", operator, "--root-key", otherKey).err()).contains("is not the root key");
+    assertThat(runCommand("reseed", operator, "--root-key", otherKey).err())
+        .contains("is not the root key");
 
     runSuccessfully("reseed", operator, "--root-key", rootKey, "--timeout=120");
 
     assertThat(federation.getLatestVersion()).isEqualTo(served);
     publishModel(2);
-    assertThat(federation.getLatestVersion().getPreviousHash()).isEqualTo(Hashes.compute(served.toByteString()));
+    assertThat(federation.getLatestVersion().getPreviousHash())
+        .isEqualTo(Hashes.compute(served.toByteString()));
   }
 
   @Test
   void lossOfEveryDiskIsNotTakenForAFirstStart() throws Exception {
     for (Member holder : federation.roster.getKeyHolders()) {
-      waitUntil(() -> Files.notExists(FirstStartMarker.getFile(federation.directory.getNodeFile(holder.id()))));
+      waitUntil(
+          () ->
+              Files.notExists(
+                  FirstStartMarker.getFile(federation.directory.getNodeFile(holder.id()))));
     }
 
-    emptyNodes(federation.roster.getMembers().stream().filter(member -> member.role().isServer()).map(Member::id).toList());
+    emptyNodes(
+        federation.roster.getMembers().stream()
+            .filter(member -> member.role().isServer())
+            .map(Member::id)
+            .toList());
 
     federation.awaitLeaderStatus(status -> status.getRecoveryProgress().contains("nareva reseed"));
     assertThat(fetchRecord("latest").statusCode()).isEqualTo(503);
@@ -140,7 +153,8 @@ class KeyHolderCheckpointTest {
   private HttpResponse<byte[]> fetchRecord(String version) throws Exception {
     URI uri = federation.getHttpUri(NATIONAL_ID).resolve("/v1/models/" + version + "/record");
     try (HttpClient client = HttpClient.newHttpClient()) {
-      return client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofByteArray());
+      return client.send(
+          HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofByteArray());
     }
   }
 }

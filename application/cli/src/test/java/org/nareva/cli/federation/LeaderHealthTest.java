@@ -192,13 +192,16 @@ class LeaderHealthTest {
   void leaderReportsNoLatestVersionWhileItsFirstTermIsUnconfirmed() throws Exception {
     createFederation(List.of(8), 1, InProcessFederation.DIMENSION);
     List<String> ids = List.of("national-0", "national-1", "national-2");
-federation.startKeyHolders(); federation.startNode("region-0-replica-0");
+    federation.startKeyHolders();
+    federation.startNode("region-0-replica-0");
     for (String id : ids) {
       federation.startNode(id);
     }
     federation.awaitLeaderStatus(status -> status.getRecoveryProgress().isEmpty());
     federation.isMethodBlocked = "ClaimEpoch"::equals;
- for (String id : ids) { federation.stopNode(id); }
+    for (String id : ids) {
+      federation.stopNode(id);
+    }
 
     for (String id : ids) {
       federation.startNode(id);

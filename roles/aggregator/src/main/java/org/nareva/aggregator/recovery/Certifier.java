@@ -1,6 +1,5 @@
 package org.nareva.aggregator.recovery;
 
-import org.nareva.protocol.v1.HolderReport;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -35,6 +34,7 @@ import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Certificate;
 import org.nareva.protocol.v1.ChainHead;
 import org.nareva.protocol.v1.Checkpoint;
+import org.nareva.protocol.v1.HolderReport;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaSignature;
 import org.nareva.protocol.v1.SignedVersion;
@@ -250,7 +250,9 @@ public final class Certifier {
       }
       List<String> holderIds =
           holders.fetchReports().stream()
-              .filter(report -> HolderReports.isEmpty(report) || report.getEpoch() > current.epoch.number())
+              .filter(
+                  report ->
+                      HolderReports.isEmpty(report) || report.getEpoch() > current.epoch.number())
               .map(HolderReport::getHolderId)
               .toList();
       if (!holderIds.isEmpty()) {

@@ -12,6 +12,7 @@ import org.nareva.documents.Versions;
 import org.nareva.protocol.v1.Version;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * Discards an earlier leader's record that no majority will endorse. That is a step of a recovery,
  * which keeps a certified record, and starts an epoch in which its number is free.

@@ -121,9 +121,11 @@ public final class SignatureCollector implements AutoCloseable {
   }
 
   /** Returns whether this replica and a majority have refused to endorse {@code record}. */
- public boolean isRejected(ByteString record) {
+  public boolean isRejected(ByteString record) {
     SignatureSet set = endorsementsByRecord.get(record);
-    return set != null && set.rejectingReplicaIds.contains(replica.config.getSelf().id()) && set.rejectingReplicaIds.size() >= VersionSignatures.getQuorumSize(replica.getRoster());
+    return set != null
+        && set.rejectingReplicaIds.contains(replica.config.getSelf().id())
+        && set.rejectingReplicaIds.size() >= VersionSignatures.getQuorumSize(replica.getRoster());
   }
 
   @Override
@@ -151,9 +153,7 @@ public final class SignatureCollector implements AutoCloseable {
         set.rejectingReplicaIds.remove(replicaId);
       } catch (IOException | RuntimeException e) {
         set.failuresByReplica.put(replicaId, String.valueOf(e.getMessage()));
-        if (Refusals.find(e)
-                .filter(refusal -> !refusal.isRetryable())
-                .isPresent()
+        if (Refusals.find(e).filter(refusal -> !refusal.isRetryable()).isPresent()
             && set.rejectingReplicaIds.add(replicaId)) {
           replica.applied.stateChanged.raise();
         }

@@ -1,5 +1,8 @@
 package org.nareva.keyholder.checkpoint;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,8 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 class CheckpointFileTest {
   private static final ByteString FIRST = ByteString.copyFromUtf8("first");
   private static final ByteString SECOND = ByteString.copyFromUtf8("second\0\0");
@@ -49,7 +51,8 @@ class CheckpointFileTest {
       byte[] damaged = content.clone();
       damaged[index] ^= 0x40;
       Files.write(getFile(), damaged);
-      assertThatThrownBy(() -> new CheckpointFile(directory), "index %d", index).hasMessageContaining("is damaged");
+      assertThatThrownBy(() -> new CheckpointFile(directory), "index %d", index)
+          .hasMessageContaining("is damaged");
     }
   }
 
@@ -72,7 +75,8 @@ class CheckpointFileTest {
     store.putAll(Map.of("key", FIRST));
     Files.delete(getFile());
 
-    assertThatThrownBy(() -> store.putAll(Map.of("key", SECOND))).hasMessageContaining("STORAGE_FAILURE");
+    assertThatThrownBy(() -> store.putAll(Map.of("key", SECOND)))
+        .hasMessageContaining("STORAGE_FAILURE");
     store.putAll(Map.of("other", SECOND));
 
     assertThat(new CheckpointFile(directory).get("key")).isEqualTo(FIRST);

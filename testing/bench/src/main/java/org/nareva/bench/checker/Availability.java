@@ -99,9 +99,7 @@ final class Availability {
         && streamFaultyKeyHolders().count() <= MAX_FAULTY_KEY_HOLDERS;
   }
 
-  /**
-   * Returns whether too few key holders or regions are reachable to unmask and store a version.
-   */
+  /** Returns whether too few key holders or regions are reachable to unmask and store a version. */
   boolean preventsVersions() {
     long downRegionCount =
         history.getRegions().stream()

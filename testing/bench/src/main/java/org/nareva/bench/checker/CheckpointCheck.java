@@ -38,12 +38,19 @@ record CheckpointCheck(HistoryIndex history, Findings findings) {
       }
     }
     Set<String> copiedHashes =
-        history.getEvents(FilesCopied.class).stream().map(FilesCopied::recordHash).collect(Collectors.toSet());
+        history.getEvents(FilesCopied.class).stream()
+            .map(FilesCopied::recordHash)
+            .collect(Collectors.toSet());
     for (LatestRead read : history.getEvents(LatestRead.class)) {
       Set<String> unobserved = listUnobservedNodes(read.round());
-      Set<String> unobservedHolders = Sets.filter(unobserved, node -> node.startsWith("keyholder-"));
+      Set<String> unobservedHolders =
+          Sets.filter(unobserved, node -> node.startsWith("keyholder-"));
       int holderCount =
-          holdersByHashAndEpoch.getOrDefault(read.hash(), HashMultimap.create()).asMap().values().stream()
+          holdersByHashAndEpoch
+              .getOrDefault(read.hash(), HashMultimap.create())
+              .asMap()
+              .values()
+              .stream()
               .mapToInt(holders -> Sets.union(Set.copyOf(holders), unobservedHolders).size())
               .reduce(unobservedHolders.size(), Math::max);
       if (holderCount < QUORUM_SIZE) {
@@ -56,8 +63,13 @@ record CheckpointCheck(HistoryIndex history, Findings findings) {
       // Only a round's files can be lost for good: the others are the operator's or recomputed.
       if (read.round() > 0
           && !copiedHashes.contains(read.hash())
-          && history.getRegions().stream().flatMap(id -> history.getReplicas(id).stream()).noneMatch(unobserved::contains)) {
-        findings.add(Rule.UNCOPIED_VERSION, "version %d was read, and no region stored its files", read.version());
+          && history.getRegions().stream()
+              .flatMap(id -> history.getReplicas(id).stream())
+              .noneMatch(unobserved::contains)) {
+        findings.add(
+            Rule.UNCOPIED_VERSION,
+            "version %d was read, and no region stored its files",
+            read.version());
       }
     }
   }
@@ -69,10 +81,15 @@ record CheckpointCheck(HistoryIndex history, Findings findings) {
       if (vote.step() == HolderVoted.Step.SIGN
           && !rolledBackNodes.contains(vote.node())
           && !hashesByPosition
-              .computeIfAbsent(List.of(vote.node(), vote.epoch(), vote.version()), _ -> vote.recordHash())
+              .computeIfAbsent(
+                  List.of(vote.node(), vote.epoch(), vote.version()), _ -> vote.recordHash())
               .equals(vote.recordHash())) {
         findings.add(
-            Rule.CONFLICTING_VOTE, "%s signed two records of version %d in epoch %d", vote.node(), vote.version(), vote.epoch());
+            Rule.CONFLICTING_VOTE,
+            "%s signed two records of version %d in epoch %d",
+            vote.node(),
+            vote.version(),
+            vote.epoch());
       }
     }
   }
@@ -84,11 +101,17 @@ record CheckpointCheck(HistoryIndex history, Findings findings) {
     for (HistoryEntry entry : history.getEntries()) {
       if (entry.event() instanceof HolderVoted vote && !rolledBackNodes.contains(vote.node())) {
         NavigableMap<Long, Long> raises =
-            epochs.computeIfAbsent(List.of(entry.process(), vote.node()), _ -> new TreeMap<>(Map.of(-1L, 0L)));
-        long earlierEpoch = Objects.requireNonNull(raises.floorEntry(vote.startSequence())).getValue();
+            epochs.computeIfAbsent(
+                List.of(entry.process(), vote.node()), _ -> new TreeMap<>(Map.of(-1L, 0L)));
+        long earlierEpoch =
+            Objects.requireNonNull(raises.floorEntry(vote.startSequence())).getValue();
         if (vote.epoch() < earlierEpoch) {
           findings.add(
-              Rule.FENCED_VOTE, "%s voted in epoch %d after epoch %d", vote.node(), vote.epoch(), earlierEpoch);
+              Rule.FENCED_VOTE,
+              "%s voted in epoch %d after epoch %d",
+              vote.node(),
+              vote.epoch(),
+              earlierEpoch);
         }
         if (vote.epoch() > Objects.requireNonNull(raises.lastEntry()).getValue()) {
           raises.put(entry.sequence(), vote.epoch());
@@ -105,7 +128,9 @@ record CheckpointCheck(HistoryIndex history, Findings findings) {
         .collect(Collectors.toSet());
   }
 
-  /** A version is certified between its round and the next. One without a round may be at any time. */
+  /**
+   * A version is certified between its round and the next. One without a round may be at any time.
+   */
   private Set<String> listUnobservedNodes(long round) {
     return history.getEvents(HistoryLost.class).stream()
         .filter(loss -> round == 0 || (loss.firstRound() <= round + 1 && round <= loss.lastRound()))

@@ -14,7 +14,7 @@ public final class HistoryChecker {
     var findings = new Findings();
     new DurabilityCheck(index, findings).run();
     new CheckpointCheck(index, findings).run();
-new AggregateCheck(index, findings).run();
+    new AggregateCheck(index, findings).run();
     new MaskingCheck(index, findings).run();
     new ManifestCheck(index, findings).run();
     new LedgerCheck(index, findings).run();

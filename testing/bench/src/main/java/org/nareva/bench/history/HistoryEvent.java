@@ -148,8 +148,14 @@ public sealed interface HistoryEvent {
    * A key holder granted an epoch, or voted for a checkpoint whose last record is {@code version}.
    * {@code startSequence} is the process's last sequence number when the request arrived.
    */
-  record HolderVoted(String node, Step step, long startSequence, long epoch, long version, String recordHash) implements HistoryEvent {
-    public enum Step { GRANT, SIGN, STORE }
+  record HolderVoted(
+      String node, Step step, long startSequence, long epoch, long version, String recordHash)
+      implements HistoryEvent {
+    public enum Step {
+      GRANT,
+      SIGN,
+      STORE
+    }
   }
 
   /** A regional replica confirmed that its group stores the replay files of a record. */

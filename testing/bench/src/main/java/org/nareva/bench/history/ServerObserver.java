@@ -1,12 +1,5 @@
 package org.nareva.bench.history;
 
-import org.nareva.protocol.v1.CertificateRequest;
-import org.nareva.protocol.v1.Checkpoint;
-import org.nareva.protocol.v1.CopyVersionRequest;
-import org.nareva.protocol.v1.HolderReply;
-import org.nareva.protocol.v1.HolderReport;
-import org.nareva.protocol.v1.Proposal;
-import org.nareva.protocol.v1.Vote;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
@@ -26,8 +19,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.bench.history.HistoryEvent.ApprovalRequested;
 import org.nareva.bench.history.HistoryEvent.FilesCopied;
-import org.nareva.bench.history.HistoryEvent.HolderVoted;
 import org.nareva.bench.history.HistoryEvent.HeaderInfo;
+import org.nareva.bench.history.HistoryEvent.HolderVoted;
 import org.nareva.bench.history.HistoryEvent.MarkerFound;
 import org.nareva.bench.history.HistoryEvent.PayloadSampled;
 import org.nareva.bench.history.HistoryEvent.ShareSumSent;
@@ -39,14 +32,20 @@ import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
 import org.nareva.protocol.v1.Approval;
 import org.nareva.protocol.v1.ApproveRequest;
+import org.nareva.protocol.v1.CertificateRequest;
+import org.nareva.protocol.v1.Checkpoint;
+import org.nareva.protocol.v1.CopyVersionRequest;
+import org.nareva.protocol.v1.HolderReply;
+import org.nareva.protocol.v1.HolderReport;
 import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Proposal;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.Reservation;
-import org.nareva.protocol.v1.ShareSum;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.UnmaskRequest;
 import org.nareva.protocol.v1.UploadChunk;
+import org.nareva.protocol.v1.Vote;
 import org.nareva.transport.Callers;
 
 /** Records what an aggregator replica or a key holder receives and answers. Thread-safe. */
@@ -126,7 +125,7 @@ public final class ServerObserver implements ServerInterceptor {
 
   private final class ObservedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
     private final long startSequence = recorder.getSequence();
- private volatile @Nullable Object lastRequest;
+    private volatile @Nullable Object lastRequest;
     private int previousChunkSize = -1;
 
     ObservedCall(ServerCall<Q, R> delegate) {
@@ -145,7 +144,7 @@ public final class ServerObserver implements ServerInterceptor {
         return;
       }
       lastRequest = request;
-scan(((MessageLite) request).toByteString());
+      scan(((MessageLite) request).toByteString());
       if (national && request instanceof Offer offer) {
         var headers = Documents.parseHeaders(offer.getHeadersList());
         recorder.append(new SummaryOffered(node, childId.get(), offer.getRound(), headers));
@@ -167,7 +166,9 @@ scan(((MessageLite) request).toByteString());
       } else if (response instanceof HolderReply reply) {
         HolderReport report = HolderReport.parseFrom(reply.getReport().getBody());
         if (report.getIsGrant()) {
-          recorder.append(new HolderVoted(node, HolderVoted.Step.GRANT, startSequence, report.getEpoch(), 0, ""));
+          recorder.append(
+              new HolderVoted(
+                  node, HolderVoted.Step.GRANT, startSequence, report.getEpoch(), 0, ""));
         }
       } else if (response instanceof Vote vote && !vote.getSignature().isEmpty()) {
         if (request instanceof Proposal proposal) {
@@ -180,7 +181,14 @@ scan(((MessageLite) request).toByteString());
 
     private void recordVote(HolderVoted.Step step, ByteString bytes) throws IOException {
       Checkpoint checkpoint = Checkpoint.parseFrom(bytes);
-      recorder.append(new HolderVoted(node, step, startSequence, checkpoint.getEpoch(), checkpoint.getRecordCount() - 1, Documents.toHex(checkpoint.getRecordHash())));
+      recorder.append(
+          new HolderVoted(
+              node,
+              step,
+              startSequence,
+              checkpoint.getEpoch(),
+              checkpoint.getRecordCount() - 1,
+              Documents.toHex(checkpoint.getRecordHash())));
     }
 
     private void recordChunk(UploadChunk chunk) {

@@ -94,8 +94,12 @@ class HistoryTest {
     var concurrent = new HistoryEntry("a", 2, 0, new LatestRead("reader-1", "node", 0, 1, 1, "a"));
     var later = new HistoryEntry("a", 2, 0, new LatestRead("reader-1", "node", 1, 1, 1, "a"));
 
-    assertThat(HistoryChecker.check(List.of(newer, concurrent))).extracting(Violation::rule).doesNotContain("stale_read");
- assertThat(HistoryChecker.check(List.of(newer, later))).extracting(Violation::rule).containsOnlyOnce("stale_read");
+    assertThat(HistoryChecker.check(List.of(newer, concurrent)))
+        .extracting(Violation::rule)
+        .doesNotContain("stale_read");
+    assertThat(HistoryChecker.check(List.of(newer, later)))
+        .extracting(Violation::rule)
+        .containsOnlyOnce("stale_read");
   }
 
   @Test

@@ -1,16 +1,5 @@
 package org.nareva.bench.history;
 
-import org.nareva.protocol.v1.CertificateRequest;
-import org.nareva.protocol.v1.Checkpoint;
-import org.nareva.protocol.v1.CheckpointsGrpc;
-import org.nareva.protocol.v1.ClaimRequest;
-import org.nareva.protocol.v1.CopiesGrpc;
-import org.nareva.protocol.v1.CopyVersionReply;
-import org.nareva.protocol.v1.CopyVersionRequest;
-import org.nareva.protocol.v1.HolderReply;
-import org.nareva.protocol.v1.HolderReport;
-import org.nareva.protocol.v1.Proposal;
-import org.nareva.protocol.v1.Vote;
 import static org.nareva.bench.history.MockRound.createRef;
 
 import com.google.protobuf.ByteString;
@@ -34,16 +23,27 @@ import org.nareva.privacy.Release;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.Approval;
 import org.nareva.protocol.v1.ApproveRequest;
+import org.nareva.protocol.v1.CertificateRequest;
+import org.nareva.protocol.v1.Checkpoint;
+import org.nareva.protocol.v1.CheckpointsGrpc;
+import org.nareva.protocol.v1.ClaimRequest;
+import org.nareva.protocol.v1.CopiesGrpc;
+import org.nareva.protocol.v1.CopyVersionReply;
+import org.nareva.protocol.v1.CopyVersionRequest;
 import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.HolderReply;
+import org.nareva.protocol.v1.HolderReport;
 import org.nareva.protocol.v1.KeyHolderGrpc;
 import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Proposal;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.Reservation;
 import org.nareva.protocol.v1.ShareSum;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.UnmaskRequest;
 import org.nareva.protocol.v1.Version;
+import org.nareva.protocol.v1.Vote;
 import org.nareva.tensors.Safetensors;
 
 /**
@@ -54,9 +54,10 @@ final class MockFederation implements AutoCloseable {
   private static final Map<String, Integer> SITE_COUNTS =
       new TreeMap<>(Map.of("region-0", 9, "region-1", 8));
 
-  private static final Vote VOTE = Vote.newBuilder().setSignature(ByteString.copyFromUtf8("vote")).build();
+  private static final Vote VOTE =
+      Vote.newBuilder().setSignature(ByteString.copyFromUtf8("vote")).build();
 
- private final Path directory;
+  private final Path directory;
   private final Recorder recorder;
   private final Map<String, List<MockSite>> sitesByRegion = new TreeMap<>();
   private final List<MockReplica> replicas = new ArrayList<>();
@@ -239,9 +240,14 @@ final class MockFederation implements AutoCloseable {
           List.of(CopyVersionRequest.newBuilder().setRecord(record).build()),
           CopyVersionReply.getDefaultInstance());
     }
-    Checkpoint.Builder checkpoint = Checkpoint.newBuilder().setEpoch(1).setRecordCount(round.number() + 1).setRecordHash(createRef(record).getHash());
+    Checkpoint.Builder checkpoint =
+        Checkpoint.newBuilder()
+            .setEpoch(1)
+            .setRecordCount(round.number() + 1)
+            .setRecordHash(createRef(record).getHash());
     if (scenario == Scenario.HOLDER_IGNORES_LATER_EPOCH) {
-      ByteString report = HolderReport.newBuilder().setEpoch(2).setIsGrant(true).build().toByteString();
+      ByteString report =
+          HolderReport.newBuilder().setEpoch(2).setIsGrant(true).build().toByteString();
       MockCalls.runServerCall(
           observeHolder(0),
           CheckpointsGrpc.getClaimEpochMethod(),
@@ -255,13 +261,22 @@ final class MockFederation implements AutoCloseable {
       signCheckpoint(index, checkpoint);
       var request = CertificateRequest.newBuilder();
       request.getCertificateBuilder().setCheckpoint(checkpoint.build().toByteString());
-      MockCalls.runServerCall(observeHolder(index), CheckpointsGrpc.getStoreCertificateMethod(), List.of(request.build()), VOTE);
+      MockCalls.runServerCall(
+          observeHolder(index),
+          CheckpointsGrpc.getStoreCertificateMethod(),
+          List.of(request.build()),
+          VOTE);
     }
   }
 
   private void signCheckpoint(int holderIndex, Checkpoint.Builder checkpoint) {
-    Proposal proposal = Proposal.newBuilder().setCheckpoint(checkpoint.build().toByteString()).build();
-    MockCalls.runServerCall(observeHolder(holderIndex), CheckpointsGrpc.getSignCheckpointMethod(), List.of(proposal), VOTE);
+    Proposal proposal =
+        Proposal.newBuilder().setCheckpoint(checkpoint.build().toByteString()).build();
+    MockCalls.runServerCall(
+        observeHolder(holderIndex),
+        CheckpointsGrpc.getSignCheckpointMethod(),
+        List.of(proposal),
+        VOTE);
   }
 
   private ServerObserver observeHolder(int index) {
@@ -300,7 +315,7 @@ final class MockFederation implements AutoCloseable {
             .build()
             .toByteString();
     previousHash = createRef(record).getHash();
- certifyRecord(round, record);
+    certifyRecord(round, record);
     ByteString description = describeVersion(round.number(), record, artifacts, headers);
     for (MockReplica replica : replicas) {
       artifacts.forEach((name, bytes) -> replica.responses.put(round.number() + "/" + name, bytes));
