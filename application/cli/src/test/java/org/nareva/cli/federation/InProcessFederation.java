@@ -1,5 +1,6 @@
 package org.nareva.cli.federation;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.fail;
 
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
@@ -75,6 +76,8 @@ final class InProcessFederation implements AutoCloseable {
 
   volatile BiConsumer<String, AggregatorEvent> aggregatorListener = (_, _) -> {};
   volatile BiConsumer<String, KeyHolderEvent> keyHolderListener = (_, _) -> {};
+
+  final AtomicInteger receiptCount = new AtomicInteger();
 
   volatile boolean trainersCrash;
 
@@ -174,6 +177,10 @@ final class InProcessFederation implements AutoCloseable {
 
   KeyHolderNode getKeyHolder(String id) {
     return (KeyHolderNode) nodes.get(id);
+  }
+
+  Version getVersion(long number) throws Exception {
+    return Version.parseFrom(operator.getVersion(OptionalLong.of(number), TIMEOUT));
   }
 
   Version getLatestVersion() throws Exception {
@@ -345,7 +352,9 @@ final class InProcessFederation implements AutoCloseable {
             new TrainingPlan(trainer, layout, duration, /* sharesCores= */ true),
             upstream,
             event -> {
-              if (event instanceof SiteEvent.ReleaseDrawn drawn) {
+              if (event instanceof SiteEvent.Delivered) {
+                receiptCount.incrementAndGet();
+              } else if (event instanceof SiteEvent.ReleaseDrawn drawn) {
                 releases
                     .computeIfAbsent(drawn.round(), _ -> new ConcurrentHashMap<>())
                     .put(id, drawn.release().clone());
