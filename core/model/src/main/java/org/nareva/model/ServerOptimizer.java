@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import org.nareva.records.FeatureMap;
 import org.nareva.tensors.Dimensions;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.FrozenTensors;
@@ -138,7 +139,12 @@ public final class ServerOptimizer {
     Map<String, String> inherited = new HashMap<>(source.metadata());
     inherited
         .keySet()
-        .retainAll(Set.of(TensorNames.TIES_KEY, TensorNames.ORDER_KEY, FrozenTensors.METADATA_KEY));
+        .retainAll(
+            Set.of(
+                TensorNames.TIES_KEY,
+                TensorNames.ORDER_KEY,
+                FrozenTensors.METADATA_KEY,
+                FeatureMap.METADATA_KEY));
     Map<String, String> metadata = new HashMap<>(inherited);
     metadata.put(NOISE_VARIANCE, Double.toString(noiseVariance));
     metadata.put(THRESHOLD_DEVIATIONS, Double.toString(thresholdDeviations));

@@ -87,8 +87,38 @@ public final class PatientSum {
     coefficient += factor * centerNorm;
   }
 
-  /** Scales the current vector to at most {@code maxNorm}. One that is not finite becomes zero. */
-  public void clipPatient(double maxNorm) {
+  /**
+   * Scales the current vector to at most {@code maxNorm}, and returns a bound on its new norm. One
+   * that is not finite becomes zero.
+   */
+  public double clipPatient(double maxNorm) {
+    double norm = computeNorm();
+    if (!Double.isFinite(norm)) {
+      clearPatient();
+      return 0;
+    }
+    if (norm > maxNorm) {
+      scalePatient(maxNorm / norm);
+    }
+    return Math.min(norm, maxNorm);
+  }
+
+  /** Scales the current vector, unless it is zero, to {@code norm}. */
+  public void normalizePatient(double norm) {
+    double currentNorm = computeNorm();
+    if (currentNorm > 0) {
+      scalePatient(norm / currentNorm);
+    }
+  }
+
+  private void scalePatient(double factor) {
+    coefficient *= factor;
+    for (int position = 0; position < valueCount; position++) {
+      values[position] *= factor;
+    }
+  }
+
+  private double computeNorm() {
     double squaredNorm = 0;
     double coveredFraction = 0;
     for (int position = 0; position < valueCount; position++) {
@@ -98,16 +128,7 @@ public final class PatientSum {
       coveredFraction += center * center;
     }
     squaredNorm += coefficient * coefficient * Math.max(0, 1 - coveredFraction);
-    double norm = Math.max(Math.sqrt(squaredNorm), Math.abs(coefficient) / MAX_CENTER_COEFFICIENT);
-    if (!Double.isFinite(norm)) {
-      clearPatient();
-    } else if (norm > maxNorm) {
-      double factor = maxNorm / norm;
-      coefficient *= factor;
-      for (int position = 0; position < valueCount; position++) {
-        values[position] *= factor;
-      }
-    }
+    return Math.max(Math.sqrt(squaredNorm), Math.abs(coefficient) / MAX_CENTER_COEFFICIENT);
   }
 
   /** Clips the current vector to norm 1, adds it to the sum, and starts the next patient. */

@@ -4,9 +4,9 @@ package org.nareva.privacy;
 public enum Query {
   /** One clipped update for each hospital. */
   UPDATE,
-  /** One clipped vector of counts for each patient. */
+  /** One clipped vector for each patient, whose sum is projected and not clamped. */
   PATIENT_STATISTICS,
-  /** One clipped gradient for each patient. */
+  /** One clipped gradient for each patient, in stored rounds of mechanisms 3 to 5. */
   PATIENT_GRADIENT;
 
   public boolean hasPatientUnit() {

@@ -1,6 +1,7 @@
 package org.nareva.privacy;
 
 import java.util.Arrays;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /**
@@ -36,6 +37,20 @@ public final class SiteSum {
     double[] values = new double[update.length];
     Arrays.setAll(values, index -> weight * update[index] / clipNorm);
     return new SiteSum(IntStream.range(0, update.length).toArray(), values);
+  }
+
+  /** Returns the sum of this and {@code other}, which have no coordinate in common. */
+  public SiteSum concatenate(SiteSum other) {
+    return new SiteSum(
+        IntStream.concat(Arrays.stream(indices), Arrays.stream(other.indices)).toArray(),
+        DoubleStream.concat(Arrays.stream(values), Arrays.stream(other.values)).toArray());
+  }
+
+  /** Adds the unrounded values, in clip norms, to their coordinates of {@code target}. */
+  public void addTo(double[] target) {
+    for (int position = 0; position < indices.length; position++) {
+      target[indices[position]] += values[position];
+    }
   }
 
   /** Clamps, projects and rounds this sum. Coordinates that {@code consumer} does not get are 0. */

@@ -2,17 +2,20 @@ package org.nareva.privacy;
 
 /** How large a site's sum over patients may be before it is clamped or projected. */
 public enum SumRange {
-  /** That of a roster without wide_sums. A large site's sums can exceed it. */
+  /**
+   * That of the hospital unit, and of stored rounds without wide_sums. A large site's sums can
+   * exceed it.
+   */
   NARROW(0, 1),
 
   /**
-   * Holds any statistics of 400,000 patients, and the gradient of a site with 20 times the average
-   * number of records.
+   * That of stored rounds with wide_sums. Holds any statistics of 400,000 patients, and the
+   * gradient of a site with 20 times the average number of records.
    */
   BUILT_IN_TRAINER(400_000, 20),
 
   /** Holds any sum of 400,000 patients. Every round has the statistics query. */
-  OWN_TRAINER(400_000, 1);
+  WIDE(400_000, 1);
 
   private final int minStatisticsNorm;
   private final int gradientFactor;

@@ -66,7 +66,7 @@ class PatientSumTest {
     "PATIENT_GRADIENT, BUILT_IN_TRAINER, 3000, 2000",
     "PATIENT_STATISTICS, BUILT_IN_TRAINER, 1400, 1",
     "PATIENT_STATISTICS, BUILT_IN_TRAINER, 20000, 2000",
-    "PATIENT_STATISTICS, OWN_TRAINER, 1400, 1"
+    "PATIENT_STATISTICS, WIDE, 1400, 1"
   })
   void largestSumsFitTheModulusAndPassTheNormCheckThatUniformValuesFail(
       Query query, SumRange sumRange, int siteCount, int valueCount) {

@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.nareva.tensors.Dimensions;
 
 /**
  * Records in a CSV file. Every pass parses the file again, in bounded memory; {@link
@@ -21,29 +20,34 @@ import org.nareva.tensors.Dimensions;
 public final class CsvRecords implements RecordSource {
   private final Path file;
   private final RecordSchema schema;
-  private final int dimension;
+  private final FeatureMap featureMap;
   private final boolean labelled;
 
-  /** Does not open the file. */
+  /** Has the logarithmic features of the hospital unit. */
   public CsvRecords(Path file, RecordSchema schema, int dimension) {
-    this(file, schema, dimension, /* labelled= */ true);
+    this(file, schema, FeatureMap.createLogarithmic(dimension, schema));
   }
 
-  private CsvRecords(Path file, RecordSchema schema, int dimension, boolean labelled) {
+  /** Does not open the file. */
+  public CsvRecords(Path file, RecordSchema schema, FeatureMap featureMap) {
+    this(file, schema, featureMap, /* labelled= */ true);
+  }
+
+  private CsvRecords(Path file, RecordSchema schema, FeatureMap featureMap, boolean labelled) {
     this.file = file;
     this.schema = schema;
-    this.dimension = Dimensions.requirePositive(dimension);
+    this.featureMap = featureMap;
     this.labelled = labelled;
   }
 
   /** For prediction only: needs no label column, and reports every record as negative. */
-  public static CsvRecords createUnlabelled(Path file, RecordSchema schema, int dimension) {
-    return new CsvRecords(file, schema, dimension, /* labelled= */ false);
+  public static CsvRecords createUnlabelled(Path file, RecordSchema schema, FeatureMap featureMap) {
+    return new CsvRecords(file, schema, featureMap, /* labelled= */ false);
   }
 
   @Override
   public int getDimension() {
-    return dimension;
+    return featureMap.getDimension();
   }
 
   /** The file is opened several times, and a pipe would lose the rows of the earlier reads. */
@@ -139,9 +143,9 @@ public final class CsvRecords implements RecordSource {
       BiConsumer<SkippedRow, List<String>> skippedRows)
       throws IOException {
     CsvTable table = CsvTable.open(file, schema, mode, extraColumns);
-    var record = new EncodedRecord(dimension);
+    var record = new EncodedRecord(getDimension());
     var summary = new CsvSummary();
-    var encoder = new RowEncoder(table, schema, summary);
+    var encoder = new RowEncoder(table, schema, featureMap, summary);
     BiConsumer<SkippedRow, List<String>> skipRow =
         skippedRows.andThen((row, _) -> summary.addSkippedRow(row));
     table.visitRows(

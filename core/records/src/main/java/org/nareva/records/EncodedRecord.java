@@ -91,6 +91,14 @@ public final class EncodedRecord {
     positive = label;
   }
 
+  /** Starts a record without features that has the position, label and groups of {@code source}. */
+  public void copyHeader(EncodedRecord source) {
+    position = source.position;
+    positive = source.positive;
+    evaluationGroups = source.evaluationGroups;
+    featureCount = 0;
+  }
+
   /** Adds a feature, given its {@link FeatureHash}. */
   void addFeature(long hash, float value) {
     addIndexedFeature(computeIndex(hash, dimension), value);

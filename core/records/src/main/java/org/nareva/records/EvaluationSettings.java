@@ -16,6 +16,8 @@ import java.util.TreeMap;
 public record EvaluationSettings(
     @JsonProperty(value = "held_out_fraction", required = true) double heldOutFraction,
     @JsonProperty("subgroups") Map<String, List<String>> subgroups) {
+  public static final EvaluationSettings DEFAULT = new EvaluationSettings(0.1, Map.of());
+
   /** A record's groups are the bits of an int, and group 0 is all held-out records. */
   private static final int MAX_SUBGROUP_COUNT = 30;
 

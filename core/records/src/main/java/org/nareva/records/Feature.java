@@ -6,31 +6,21 @@ import java.math.BigDecimal;
  * One feature of a row.
  *
  * @param name the canonical category or code, a bin's sign and exponent, or a comparator; empty for
- *     a missing value or a logarithm
- * @param hash its {@link FeatureHash}
+ *     any other kind
+ * @param index of its weight; 0 if the model has only an intercept
  */
-public record Feature(String column, Kind kind, String name, long hash, float value) {
+public record Feature(String column, Kind kind, String name, int index, float value) {
   public enum Kind {
     CATEGORY,
     CODE,
     LOGARITHM,
     BIN,
     COMPARATOR,
-    MISSING_NUMBER
-  }
-
-  /** Creates a feature of value 1. */
-  public static Feature create(String column, Kind kind, String name) {
-    return create(column, RowEncoder.hashColumn(column), kind, name);
-  }
-
-  static Feature create(String column, long columnHash, Kind kind, String name) {
-    return new Feature(
-        column,
-        kind,
-        name,
-        kind == Kind.LOGARITHM ? columnHash : FeatureHash.combine(columnHash, name),
-        1);
+    MISSING_NUMBER,
+    /** Its value is the knot's share in the interpolation. */
+    KNOT,
+    /** Its value is the number. */
+    NUMBER
   }
 
   /** Returns the name of the half-octave bin of {@code number}. */
@@ -45,7 +35,7 @@ public record Feature(String column, Kind kind, String name, long hash, float va
 
   /** Returns this feature's coefficient in the log-odds. */
   public float getWeight(float[] weights) {
-    return weights.length == 1 ? 0 : weights[EncodedRecord.computeIndex(hash, weights.length)];
+    return index == 0 ? 0 : weights[index];
   }
 
   /** Returns a label such as "ward = north" or "stay in [1, 1.4142135623730951)". */

@@ -158,6 +158,20 @@ public record RecordSchema(
         evaluation);
   }
 
+  public RecordSchema withEvaluation(@Nullable EvaluationSettings settings) {
+    return new RecordSchema(
+        label,
+        positiveValues,
+        negativeValues,
+        categorical,
+        numeric,
+        codeLists,
+        codeSystems,
+        encoding,
+        patientId,
+        settings);
+  }
+
   /** Returns whether no row affects how another row's cells are read. */
   public boolean hasIndependentRows() {
     return encoding >= 3;

@@ -2,6 +2,7 @@ package org.nareva.records;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** A stream of records that can be read repeatedly, by several threads at once. */
@@ -44,6 +45,28 @@ public interface RecordSource {
   /** As {@link #toCompact}, in an order whose every prefix is an even sample of the records. */
   default CompactRecords toInterleaved() throws IOException {
     return toCompact();
+  }
+
+  /** Returns the records that {@code transformer} writes to its second argument for these. */
+  default RecordSource transformRecords(
+      int newDimension, BiConsumer<EncodedRecord, EncodedRecord> transformer) {
+    RecordSource source = this;
+    return new RecordSource() {
+      @Override
+      public int getDimension() {
+        return newDimension;
+      }
+
+      @Override
+      public void forEach(Consumer<EncodedRecord> consumer) throws IOException {
+        var target = new EncodedRecord(newDimension);
+        source.forEach(
+            record -> {
+              transformer.accept(record, target);
+              consumer.accept(target);
+            });
+      }
+    };
   }
 
   /** Returns whether each patient's records are consecutive, and alone have their position. */

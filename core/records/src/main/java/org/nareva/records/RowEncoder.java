@@ -35,6 +35,8 @@ public final class RowEncoder {
   private final MajorityNotation majorityNotation;
   private final CsvSummary summary;
   private final RecordSchema schema;
+  private final FeatureMap featureMap;
+  private final int[] ranks;
   private final List<String> columns;
   private final int firstNumeric;
   private final int firstCodeList;
@@ -52,7 +54,8 @@ public final class RowEncoder {
   private long currentLine;
 
   /** {@code summary} receives the warnings about cells that are valid. */
-  RowEncoder(CsvTable table, RecordSchema schema, CsvSummary summary) {
+  RowEncoder(CsvTable table, RecordSchema schema, FeatureMap featureMap, CsvSummary summary) {
+    this.featureMap = featureMap;
     this.summary = summary;
     this.table = table;
     this.schema = schema;
@@ -61,6 +64,7 @@ public final class RowEncoder {
     firstCodeList = firstNumeric + schema.numeric().size();
     majorityNotation = new MajorityNotation(table, firstNumeric, firstCodeList);
     columnHashes = columns.stream().mapToLong(RowEncoder::hashColumn).toArray();
+    ranks = columns.stream().mapToInt(featureMap::getRank).toArray();
     encodings =
         columns.stream()
             .map(
@@ -84,7 +88,7 @@ public final class RowEncoder {
       try {
         rowFeatures.add(getFeatures(cells, column));
         for (Feature feature : rowFeatures.getLast()) {
-          record.addFeature(feature.hash(), feature.value());
+          record.addIndexedFeature(feature.index(), feature.value());
         }
       } catch (InvalidCellException e) {
         return Optional.of(e.createSkippedRow(line, Kind.INVALID, columns.get(column)));
@@ -195,33 +199,19 @@ public final class RowEncoder {
   }
 
   private Feature createFeature(Feature.Kind kind, String name, int column) {
-    return Feature.create(columns.get(column), columnHashes[column], kind, name);
+    return featureMap.createFeature(columns.get(column), columnHashes[column], kind, name);
   }
 
-  /**
-   * Encodes the signed logarithm of the number, and its half-octave bin as a category. Neither
-   * needs statistics of the records, which sites could not share. The comparator of a censored
-   * number is a further category.
-   */
+  /** The comparator of a censored number is a further category. */
   private List<Feature> encodeNumber(@Nullable Measurement measurement, int column) {
-    if (measurement == null) {
-      return List.of(createFeature(Feature.Kind.MISSING_NUMBER, "", column));
+    double number = measurement == null ? Double.NaN : measurement.value();
+    List<Feature> features = featureMap.encodeNumber(columns.get(column), ranks[column], number);
+    if (measurement == null || measurement.comparator().isEmpty()) {
+      return features;
     }
-    double value = measurement.value();
-    Feature logarithm =
-        new Feature(
-            columns.get(column),
-            Feature.Kind.LOGARITHM,
-            "",
-            columnHashes[column],
-            (float) Math.copySign(StrictMath.log1p(Math.abs(value)), value));
-    Feature bin = createFeature(Feature.Kind.BIN, Feature.formatBinName(value), column);
-    return measurement.comparator().isEmpty()
-        ? List.of(logarithm, bin)
-        : List.of(
-            logarithm,
-            bin,
-            createFeature(Feature.Kind.COMPARATOR, measurement.comparator(), column));
+    List<Feature> extended = new ArrayList<>(features);
+    extended.add(createFeature(Feature.Kind.COMPARATOR, measurement.comparator(), column));
+    return extended;
   }
 
   private List<Feature> encodeCodes(String cell, int column) throws InvalidCellException {

@@ -28,9 +28,11 @@ public final class Vocabulary {
   private final Map<String, Set<Boolean>> singleNaResultsByColumn = new HashMap<>();
 
   private final RecordSchema schema;
+  private final FeatureMap featureMap;
   private final List<String> columns;
 
-  public Vocabulary(RecordSchema schema) {
+  public Vocabulary(RecordSchema schema, FeatureMap featureMap) {
+    this.featureMap = featureMap;
     this.schema = schema;
     columns = schema.listFeatureColumns();
   }
@@ -39,7 +41,9 @@ public final class Vocabulary {
     for (int column = 0; column < row.featureCells().size(); column++) {
       String cell = row.featureCells().get(column);
       for (Feature feature : row.featuresByColumn().get(column)) {
-        features.add(feature);
+        if (feature.kind() != Feature.Kind.KNOT) {
+          features.add(feature);
+        }
         if (feature.kind() == Feature.Kind.CATEGORY) {
           getSpellings(feature.column()).put(cell, feature);
         }
@@ -50,6 +54,7 @@ public final class Vocabulary {
     }
   }
 
+  /** Has no knots, since {@link FeatureMap} lists them. */
   public SortedSet<Feature> getFeatures() {
     return features;
   }
@@ -95,7 +100,7 @@ public final class Vocabulary {
     for (String spelling : items) {
       // Before encoding 4, NA is a code in a list and a missing value alone.
       for (String code : splitCodes(column, spelling + ";")) {
-        Feature feature = Feature.create(column, Feature.Kind.CODE, code);
+        Feature feature = featureMap.createFeature(column, Feature.Kind.CODE, code);
         if (expected.contains(feature)) {
           getSpellings(column).putIfAbsent(spelling, feature);
         }

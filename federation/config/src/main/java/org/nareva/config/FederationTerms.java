@@ -5,15 +5,16 @@ import org.nareva.model.ModelDescription;
 import org.nareva.model.ModelFile;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.TrainingSettings;
+import org.nareva.model.patient.RoundLayout;
 import org.nareva.privacy.Budget;
+import org.nareva.records.EvaluationSettings;
 import org.nareva.records.RecordSchema;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.InvalidTensorFileException;
 
 /** What a roster takes from a federation file besides its members. */
 record FederationTerms(String name, Settings settings, @Nullable InitialModel initialModel) {
-  private record Privacy(
-      Budget budget, int minSites, double floorFraction, PrivacyUnit unit, boolean wideSums) {}
+  private record Privacy(Budget budget, int minSites, double floorFraction, PrivacyUnit unit) {}
 
   private record Model(
       int dimension,
@@ -34,7 +35,7 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
   static FederationTerms read(TomlTable root, int siteCount, @Nullable Settings previous) {
     Privacy privacy = root.readTable("privacy", table -> readPrivacy(table, siteCount, previous));
     Optimizer builtInOptimizer =
-        privacy.unit() == PrivacyUnit.PATIENT ? Optimizer.NESTEROV : Optimizer.CALIBRATED;
+        privacy.unit() == PrivacyUnit.PATIENT ? Optimizer.NEWTON : Optimizer.CALIBRATED;
     Optimizer defaultOptimizer =
         root.find("trainer").isPresent() ? Optimizer.AVERAGING : builtInOptimizer;
     Optimizer optimizer = previous == null ? defaultOptimizer : previous.optimizer();
@@ -42,16 +43,45 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
     String name = root.get("name").asString();
     FloatTensors initial =
         previous == null && model.initial() != null ? model.initial().tensors() : null;
-    RecordSchema records;
     try {
-      records = readRecords(root, previous == null ? findRecords(initial) : previous.records());
-      if (initial != null) {
-        ModelDescription.requirePublishable(initial, records);
+      RecordSchema records =
+          readRecords(root, previous == null ? findRecords(initial) : previous.records());
+      if (records != null && model.optimizer() == Optimizer.NEWTON) {
+        records = addDefaultEvaluation(records, previous);
       }
+      Settings settings = readSettings(root, privacy, model, records);
+      if (initial != null) {
+        settings.requirePublishable(initial);
+      }
+      if (previous == null && model.optimizer() == Optimizer.NEWTON) {
+        requireLayout(settings);
+      }
+      return new FederationTerms(name, settings, model.initial());
     } catch (InvalidTensorFileException e) {
       throw new ConfigException("model.initial: " + e.getMessage(), e);
     }
-    return new FederationTerms(name, readSettings(root, privacy, model, records), model.initial());
+  }
+
+  /** A running federation keeps its own, since its held-out patients must never have trained. */
+  private static RecordSchema addDefaultEvaluation(
+      RecordSchema records, @Nullable Settings previous) {
+    if (records.evaluation() != null) {
+      return records;
+    }
+    if (previous == null) {
+      return records.withEvaluation(EvaluationSettings.DEFAULT);
+    }
+    return previous.records() == null
+        ? records
+        : records.withEvaluation(previous.records().evaluation());
+  }
+
+  private static void requireLayout(Settings settings) {
+    try {
+      var _ = new RoundLayout(settings.dimension(), settings.records());
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException("model.dimension: " + e.getMessage(), e);
+    }
   }
 
   private static @Nullable RecordSchema findRecords(@Nullable FloatTensors model)
@@ -85,7 +115,7 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
         root.readTable("schedule", FederationTerms::readSchedule),
         model.initial() == null ? null : model.initial().sha256(),
         privacy.unit(),
-        privacy.wideSums());
+        /* wideSums= */ false);
   }
 
   private static Model readModel(
@@ -104,7 +134,7 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
         defaultDimension);
     boolean keepsDefault =
         initial == null
-            || (defaultOptimizer == Optimizer.NESTEROV && ModelFile.isBuiltIn(initial.tensors()));
+            || (defaultOptimizer == Optimizer.NEWTON && ModelFile.isBuiltIn(initial.tensors()));
     Optimizer optimizer =
         table.get(
             "optimizer",
@@ -127,11 +157,16 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
         initial);
   }
 
-  /** A running federation keeps its wide_sums by default, because it may have nodes of 0.4.2. */
+  /** A running federation's file may be from a release that had defaults for every key. */
   private static Privacy readPrivacy(TomlTable table, int siteCount, @Nullable Settings previous) {
-    PrivacyUnit unit = PrivacyUnit.readFrom(table);
-    boolean defaultWideSums =
-        unit == PrivacyUnit.PATIENT && (previous == null || previous.wideSums());
+    if (previous == null) {
+      ConfigException.require(
+          table.find("unit").isPresent(),
+          "unit is required: \"patient\" protects each patient and gives the better model; \"hospital\" hides each hospital's whole data set, and needs hundreds of hospitals");
+      ConfigException.require(
+          table.find("planned_rounds").isPresent(),
+          "planned_rounds is required: the budget is divided among that many rounds; 20 suit the patient unit's built-in model, and 2160 are 30 days at the default period");
+    }
     Budget defaults = Settings.DEFAULT_BUDGET;
     return new Privacy(
         new Budget(
@@ -140,8 +175,7 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
             table.get("planned_rounds", TomlValue::asLong, defaults.plannedRounds())),
         table.get("min_sites", TomlValue::asInt, Math.ceilDiv(siteCount, 2)),
         table.get("floor_fraction", TomlValue::asDouble, Settings.DEFAULT_FLOOR_FRACTION),
-        unit,
-        table.get("wide_sums", TomlValue::asBoolean, defaultWideSums));
+        PrivacyUnit.readFrom(table));
   }
 
   private static Schedule readSchedule(TomlTable table) {

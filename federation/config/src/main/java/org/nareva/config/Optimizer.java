@@ -1,5 +1,6 @@
 package org.nareva.config;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonProperty;
 
 /** The server step with which a federation's first run starts. */
@@ -11,18 +12,19 @@ public enum Optimizer {
   /** Estimates the intercept separately. Needs the built-in trainer. */
   @JsonProperty("calibrated")
   CALIBRATED,
-  /** Uses sums of patients' gradients. Needs the built-in trainer and the patient unit. */
-  @JsonProperty("nesterov")
-  NESTEROV;
+  /** Needs the built-in trainer and the patient unit. Rosters of formats 3 and 4 have the alias. */
+  @JsonProperty("newton")
+  @JsonAlias("nesterov")
+  NEWTON;
 
   static Optimizer parse(String text) {
     return switch (text) {
       case "averaging" -> AVERAGING;
       case "calibrated" -> CALIBRATED;
-      case "nesterov" -> NESTEROV;
+      case "newton" -> NEWTON;
       default ->
           throw new IllegalArgumentException(
-              "expected \"nesterov\", \"calibrated\" or \"averaging\", got \"" + text + "\"");
+              "expected \"newton\", \"calibrated\" or \"averaging\", got \"" + text + "\"");
     };
   }
 }

@@ -1,7 +1,6 @@
 package org.nareva.config;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import java.util.List;
 import java.util.Locale;
 import org.nareva.privacy.Query;
 
@@ -26,11 +25,9 @@ public enum PrivacyUnit {
     return table.get("unit", value -> value.convert(PrivacyUnit::parse), HOSPITAL);
   }
 
-  /** Returns the queries of this unit's rounds. */
-  public List<Query> listQueries() {
-    return this == HOSPITAL
-        ? List.of(Query.UPDATE)
-        : List.of(Query.PATIENT_STATISTICS, Query.PATIENT_GRADIENT);
+  /** Returns the query of this unit's rounds. */
+  public Query getQuery() {
+    return this == HOSPITAL ? Query.UPDATE : Query.PATIENT_STATISTICS;
   }
 
   @JsonValue

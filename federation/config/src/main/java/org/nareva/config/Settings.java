@@ -7,23 +7,24 @@ import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.Checkpoint;
+import org.nareva.model.ModelDescription;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.TrainingSettings;
 import org.nareva.model.hospital.CalibratedOptimizer;
-import org.nareva.model.patient.StatisticsQuery;
 import org.nareva.privacy.Budget;
 import org.nareva.privacy.Calibration;
-import org.nareva.privacy.Query;
 import org.nareva.privacy.SumRange;
+import org.nareva.records.FeatureMap;
 import org.nareva.records.RecordSchema;
+import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.InvalidTensorFileException;
 
 /**
  * The parameters of a federation, signed as part of its roster.
  *
  * @param records the columns of sites' CSV files; null if no site trains on one
  * @param initialModelSha256 in hex, of version 0's weights; null for the built-in model of zeros
- * @param wideSums whether the patient unit's ranges hold large sites. 0.4.2 refuses a roster with
- *     this key, so none of its nodes can join such a round, and false is not written.
+ * @param wideSums only a roster of 0.4.3 has it, and only the replay of its rounds reads it
  */
 public record Settings(
     int dimension,
@@ -73,15 +74,15 @@ public record Settings(
         !wideSums || unit == PrivacyUnit.PATIENT,
         "privacy.wide_sums needs privacy.unit \"patient\"");
     ConfigException.require(
-        optimizer != (unit == PrivacyUnit.PATIENT ? Optimizer.CALIBRATED : Optimizer.NESTEROV),
+        optimizer != (unit == PrivacyUnit.PATIENT ? Optimizer.CALIBRATED : Optimizer.NEWTON),
         "model.optimizer \"%s\" is not for privacy.unit \"%s\"",
         optimizer.name().toLowerCase(Locale.ROOT),
         unit);
     ConfigException.require(
-        optimizer == Optimizer.NESTEROV || records == null || records.evaluation() == null,
+        optimizer == Optimizer.NEWTON || records == null || records.evaluation() == null,
         "records.evaluation needs privacy.unit \"patient\" and the built-in trainer");
-    if (optimizer == Optimizer.NESTEROV) {
-      requirePatientRecords(dimension, records);
+    if (optimizer == Optimizer.NEWTON) {
+      requirePatientRecords(records);
     }
   }
 
@@ -114,15 +115,10 @@ public record Settings(
         /* wideSums= */ false);
   }
 
-  private static void requirePatientRecords(int dimension, @Nullable RecordSchema records) {
+  private static void requirePatientRecords(@Nullable RecordSchema records) {
     ConfigException.require(
         records == null || (records.patientId() != null && records.hasIndependentRows()),
         "privacy.unit \"patient\" needs records.patient_id, and records.encoding 3 or later");
-    try {
-      var _ = new StatisticsQuery(dimension, records);
-    } catch (IllegalArgumentException e) {
-      throw new ConfigException("model.dimension: " + e.getMessage(), e);
-    }
   }
 
   /** Returns the built-in model's defaults for a roster of twice {@code minSites} sites. */
@@ -162,7 +158,7 @@ public record Settings(
   /** Returns version 0 of a federation that has no initial model. */
   public Checkpoint createBuiltInModel() {
     return switch (optimizer) {
-      case AVERAGING, NESTEROV -> ServerOptimizer.createInitial(dimension);
+      case AVERAGING, NEWTON -> ServerOptimizer.createInitial(dimension);
       case CALIBRATED -> CalibratedOptimizer.createInitial(dimension);
     };
   }
@@ -178,16 +174,26 @@ public record Settings(
   }
 
   /** Throws IllegalArgumentException if no parameters are within the allowance and the limits. */
-  public Calibration computeCalibration(Query query, int valueCount, int rosterSize, int floor) {
+  public Calibration computeCalibration(int valueCount, int rosterSize, int floor) {
+    SumRange range = unit == PrivacyUnit.PATIENT ? SumRange.WIDE : SumRange.NARROW;
     return Calibration.compute(
-        query, selectSumRange(), valueCount, rosterSize, floor, budget.getAllowance());
+        unit.getQuery(), range, valueCount, rosterSize, floor, budget.getAllowance());
   }
 
-  public SumRange selectSumRange() {
-    if (!wideSums) {
-      return SumRange.NARROW;
+  /** Returns the map with which the built-in trainer reads records. */
+  public FeatureMap createTrainingMap() {
+    return unit == PrivacyUnit.PATIENT
+        ? FeatureMap.createRaw(dimension, records)
+        : FeatureMap.createLogarithmic(dimension, records);
+  }
+
+  /** Requires that {@code model} may become a version under these settings. */
+  public void requirePublishable(FloatTensors model) throws InvalidTensorFileException {
+    ModelDescription.requirePublishable(model, records);
+    if (FeatureMap.fromModel(model, records).hasKnots() && unit != PrivacyUnit.PATIENT) {
+      throw new InvalidTensorFileException(
+          "the model was trained under the patient unit, whose features the hospital unit lacks");
     }
-    return optimizer == Optimizer.NESTEROV ? SumRange.BUILT_IN_TRAINER : SumRange.OWN_TRAINER;
   }
 
   /**
@@ -200,9 +206,7 @@ public record Settings(
       return;
     }
     try {
-      for (Query query : unit.listQueries()) {
-        computeCalibration(query, dimension, siteCount, floor);
-      }
+      computeCalibration(dimension, siteCount, floor);
     } catch (IllegalArgumentException e) {
       throw new ConfigException("privacy: " + e.getMessage(), e);
     }

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.nareva.records.CsvRecords;
+import org.nareva.records.FeatureMap;
 import org.nareva.records.RecordSource;
 import org.nareva.records.synthetic.SyntheticRecords;
 import tools.jackson.databind.node.ObjectNode;
@@ -13,7 +14,7 @@ public sealed interface ValidationConfig {
   String TABLE_NAME = "validation";
 
   /**
-   * Returns the records, without reading them.
+   * Returns the raw records, without reading them.
    *
    * @throws ConfigException if {@code settings} does not describe the columns of a CSV file
    */
@@ -26,7 +27,8 @@ public sealed interface ValidationConfig {
         throw new ConfigException(
             "validation.csv is set, but the federation has no [records] table");
       }
-      return new CsvRecords(path, settings.records(), settings.dimension());
+      return new CsvRecords(
+          path, settings.records(), FeatureMap.createRaw(settings.dimension(), settings.records()));
     }
   }
 

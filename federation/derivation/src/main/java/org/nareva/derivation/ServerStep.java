@@ -12,7 +12,8 @@ import org.nareva.model.ServerOptimizer;
 import org.nareva.model.hospital.CalibratedOptimizer;
 import org.nareva.model.hospital.CalibratedOptimizer.Turnout;
 import org.nareva.model.hospital.RiskCalibration;
-import org.nareva.model.patient.NesterovOptimizer;
+import org.nareva.model.nesterov.NesterovOptimizer;
+import org.nareva.model.patient.NewtonOptimizer;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Release;
 import org.nareva.protocol.v1.Header;
@@ -127,7 +128,16 @@ public final class ServerStep {
 
   /** As {@link #apply(Path)}. Overwrites the values of {@code previousState}. */
   public Checkpoint apply(FloatTensors previousState) throws IOException {
-    if (settings.optimizer() == Optimizer.NESTEROV) {
+    if (settings.optimizer() == Optimizer.NEWTON && mechanism >= RoundSpec.PATIENT_MECHANISM) {
+      return NewtonOptimizer.applyStep(
+          previousState,
+          step.aggregate(),
+          calibration,
+          siteCount,
+          turnout.remainingRounds(),
+          settings.records());
+    }
+    if (settings.optimizer() == Optimizer.NEWTON) {
       return NesterovOptimizer.applyStep(
           previousState,
           step.aggregate(),

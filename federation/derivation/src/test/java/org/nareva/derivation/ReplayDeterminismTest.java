@@ -45,15 +45,14 @@ class ReplayDeterminismTest {
   private static final int DIMENSION = 70_001;
   private static final int ROUND_COUNT = 4;
   private static final List<String> EXPECTED_CHECKSUMS =
-      List.of("AVERAGING 057718ad", "CALIBRATED 9afacba4", "NESTEROV d1a32d26");
+      List.of("AVERAGING 057718ad", "CALIBRATED 9afacba4", "NEWTON d1a32d26");
 
   @TempDir static Path directory;
 
   @BeforeAll
   static void writeInputs() throws IOException {
     for (Optimizer optimizer : Optimizer.values()) {
-      PrivacyUnit unit =
-          optimizer == Optimizer.NESTEROV ? PrivacyUnit.PATIENT : PrivacyUnit.HOSPITAL;
+      PrivacyUnit unit = optimizer == Optimizer.NEWTON ? PrivacyUnit.PATIENT : PrivacyUnit.HOSPITAL;
       var settings =
           new Settings(
               DIMENSION,
@@ -144,7 +143,7 @@ class ReplayDeterminismTest {
         Safetensors.writeFloats(output, checkpoint.weights());
         Safetensors.writeFloats(output, checkpoint.optimizerState());
         output.write(TrainingCopy.encode(checkpoint).orElse(new byte[0]));
-        if (optimizer != Optimizer.NESTEROV) {
+        if (optimizer != Optimizer.NEWTON) {
           output.write(TrainingCopy.encodeWithStep(checkpoint, null, 0.5));
         }
       }

@@ -153,7 +153,7 @@ class ServerStepTest {
               Settings.DEFAULT_FLOOR_FRACTION,
               1,
               1,
-              Optimizer.NESTEROV,
+              Optimizer.NEWTON,
               TrainingSettings.DEFAULT,
               new RecordSchema(
                   "y",

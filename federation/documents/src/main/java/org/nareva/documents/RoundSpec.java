@@ -8,7 +8,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import org.nareva.config.Member;
+import org.nareva.config.Optimizer;
 import org.nareva.config.PrivacyUnit;
 import org.nareva.config.Roster;
 import org.nareva.config.Settings;
@@ -29,21 +31,22 @@ import org.nareva.protocol.v1.RoundKey;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Spec;
 import org.nareva.protocol.v1.Version;
-import org.nareva.records.RecordSchema;
 
 /**
  * The verified terms of one round. Immutable and thread-safe.
  *
- * <p>An aggregator chooses only the round, the model, one of the unit's queries, the check-in count
- * and which holders take part. Everything else is derived from the signed roster. A false check-in
- * count changes the floor, but sigma follows the floor, so the cost of a release stays within the
- * allowance.
+ * <p>An aggregator chooses only the round, the model, the check-in count and which holders take
+ * part. Everything else is derived from the signed roster. A false check-in count changes the
+ * floor, but sigma follows the floor, so the cost of a release stays within the allowance.
  */
 public final class RoundSpec {
-  /** The oldest mechanism that sites release under. */
-  public static final int CURRENT_MECHANISM = 4;
+  /** The current one of the hospital unit. */
+  public static final int HOSPITAL_MECHANISM = 4;
 
-  /** Differs from {@link #CURRENT_MECHANISM} only in the rounds that evaluate the final model. */
+  /** The current one of the patient unit: wide sums, and Newton steps for the built-in model. */
+  public static final int PATIENT_MECHANISM = 6;
+
+  /** Differs from mechanism 4 only in the rounds that evaluate the final model. */
   public static final int EVALUATION_MECHANISM = 5;
 
   /** Its evaluation has a narrower AUC interval, and can omit the final model. */
@@ -83,34 +86,15 @@ public final class RoundSpec {
         roster.getSites().stream().mapToInt(site -> site.id().length()).max().orElse(0);
   }
 
-  /** Returns the query of the round that follows {@code base}. */
-  public static Query selectQuery(Settings settings, Version base) {
-    if (settings.unit() == PrivacyUnit.HOSPITAL) {
-      return Query.UPDATE;
-    }
-    // Only the built-in trainer scales its sum to the gradient query's value limit.
-    if (settings.selectSumRange() == SumRange.OWN_TRAINER) {
-      return Query.PATIENT_STATISTICS;
-    }
-    // A version that no round produced may have no statistics. The server step omits the copy when
-    // they are due.
-    return base.getRound() == 0 || !base.hasTrainingCopy()
-        ? Query.PATIENT_STATISTICS
-        : Query.PATIENT_GRADIENT;
-  }
-
-  /** An audit of 0.4.0 rejects mechanism 5, so only a roster with an evaluation gets it. */
+  /** Returns the only mechanism that sites release under. The others are those of stored rounds. */
   public static int selectMechanism(Settings settings) {
-    RecordSchema records = settings.records();
-    return records == null || records.evaluation() == null
-        ? CURRENT_MECHANISM
-        : EVALUATION_MECHANISM;
+    return settings.unit() == PrivacyUnit.PATIENT ? PATIENT_MECHANISM : HOSPITAL_MECHANISM;
   }
 
   /** Returns a serialized spec for training from {@code base}, under the roster's privacy unit. */
   public static ByteString create(
       Roster roster, long round, Version base, int checkedIn, List<Signed> roundKeys) {
-    Query query = selectQuery(roster.getSettings(), base);
+    Query query = roster.getSettings().unit().getQuery();
     ByteString modelHash = Versions.getTrainingModel(base).getHash();
     int mechanism = selectMechanism(roster.getSettings());
     return deriveTerms(roster, mechanism, query, round, modelHash, checkedIn, roundKeys)
@@ -122,7 +106,7 @@ public final class RoundSpec {
   public static ByteString create(
       Roster roster, long round, ByteString modelHash, int checkedIn, List<Signed> roundKeys) {
     return deriveTerms(
-            roster, CURRENT_MECHANISM, Query.UPDATE, round, modelHash, checkedIn, roundKeys)
+            roster, HOSPITAL_MECHANISM, Query.UPDATE, round, modelHash, checkedIn, roundKeys)
         .message()
         .toByteString();
   }
@@ -134,15 +118,13 @@ public final class RoundSpec {
    * @throws RefusedException if the roster has no calibration for {@code dimension}
    */
   public static RoundSpec createForWarmUp(Roster roster, int dimension) {
-    Query query = roster.getSettings().unit().listQueries().getLast();
-    Calibration calibration =
-        computeCalibration(roster, query, dimension, roster.getSites().size());
+    Calibration calibration = computeCalibration(roster, dimension, roster.getSites().size());
     List<HolderKey> keys = new ArrayList<>();
     for (Member holder : roster.getKeyHolders()) {
       ByteString publicKey = ShareSealing.generateKeyPair(Keystream.createSecret()).getPublicKey();
       keys.add(new HolderKey(holder, keys.size() + 1, publicKey));
     }
-    Spec message = Spec.newBuilder().setMechanism(CURRENT_MECHANISM).build();
+    Spec message = Spec.newBuilder().setMechanism(HOSPITAL_MECHANISM).build();
     return new RoundSpec(
         message.toByteString(), new Terms(message, calibration, List.copyOf(keys)), roster);
   }
@@ -161,8 +143,9 @@ public final class RoundSpec {
                 FORMAT_1_MECHANISM,
                 FORMAT_2_MECHANISM,
                 FORMAT_3_MECHANISM,
-                CURRENT_MECHANISM,
-                EVALUATION_MECHANISM)
+                HOSPITAL_MECHANISM,
+                EVALUATION_MECHANISM,
+                PATIENT_MECHANISM)
             .contains(actual.getMechanism()),
         Reason.INVALID_SPEC,
         "the spec has the unknown mechanism %d",
@@ -220,8 +203,25 @@ public final class RoundSpec {
         "model_hash has %d bytes; expected %d",
         modelHash.size(),
         Hashes.LENGTH);
+    Settings settings = roster.getSettings();
+    boolean isStoredPatientRound = query.hasPatientUnit() && mechanism < PATIENT_MECHANISM;
+    require(
+        isStoredPatientRound
+            ? settings.unit() == PrivacyUnit.PATIENT
+            : query == settings.unit().getQuery(),
+        Reason.INVALID_SPEC,
+        "the query is %s; the roster has the %s unit",
+        query,
+        settings.unit());
     Calibration calibration =
-        computeCalibration(roster, query, roster.getSettings().dimension(), checkedIn);
+        computeCalibration(
+            roster,
+            checkedIn,
+            floor ->
+                isStoredPatientRound
+                    ? computeStoredCalibration(roster, query, floor)
+                    : settings.computeCalibration(
+                        settings.dimension(), roster.getSites().size(), floor));
     if (mechanism == FORMAT_1_MECHANISM) {
       calibration = calibration.withoutModulusSwitch();
     }
@@ -268,8 +268,30 @@ public final class RoundSpec {
   }
 
   /** Returns the calibration of a round that {@code checkedIn} sites join. */
-  public static Calibration computeCalibration(
-      Roster roster, Query query, int dimension, int checkedIn) {
+  public static Calibration computeCalibration(Roster roster, int dimension, int checkedIn) {
+    return computeCalibration(
+        roster,
+        checkedIn,
+        floor ->
+            roster.getSettings().computeCalibration(dimension, roster.getSites().size(), floor));
+  }
+
+  /** Under mechanisms 3 to 5, the patient unit's ranges depended on the roster. */
+  private static Calibration computeStoredCalibration(Roster roster, Query query, int floor) {
+    Settings settings = roster.getSettings();
+    SumRange wideRange =
+        settings.optimizer() == Optimizer.NEWTON ? SumRange.BUILT_IN_TRAINER : SumRange.WIDE;
+    return Calibration.compute(
+        query,
+        settings.wideSums() ? wideRange : SumRange.NARROW,
+        settings.dimension(),
+        roster.getSites().size(),
+        floor,
+        settings.budget().getAllowance());
+  }
+
+  private static Calibration computeCalibration(
+      Roster roster, int checkedIn, IntFunction<Calibration> calibrationByFloor) {
     int rosterSize = roster.getSites().size();
     require(
         checkedIn >= 0 && checkedIn <= rosterSize,
@@ -278,16 +300,10 @@ public final class RoundSpec {
         checkedIn,
         rosterSize);
     Settings settings = roster.getSettings();
-    require(
-        settings.unit().listQueries().contains(query),
-        Reason.INVALID_SPEC,
-        "the query is %s; the roster has the %s unit",
-        query,
-        settings.unit());
     try {
       int floor =
           Calibration.computeFloor(settings.minSites(), settings.floorFraction(), checkedIn);
-      return settings.computeCalibration(query, dimension, rosterSize, floor);
+      return calibrationByFloor.apply(floor);
     } catch (IllegalArgumentException e) {
       throw new RefusedException(
           Reason.INVALID_SPEC,

@@ -265,7 +265,7 @@ public final class Auditor {
     long vectorSize =
         (long) Integer.BYTES
             * settings.dimension()
-            * (settings.optimizer() == Optimizer.NESTEROV ? 3 : 1);
+            * (settings.optimizer() == Optimizer.NEWTON ? 3 : 1);
     long affordableCount = runtime.maxMemory() / (5 * vectorSize);
     if (affordableCount < 1) {
       throw new IllegalArgumentException(

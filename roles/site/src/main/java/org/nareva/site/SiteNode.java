@@ -194,7 +194,7 @@ public final class SiteNode implements AutoCloseable {
 
   public static Trainer createBuiltInTrainer(NodeConfig config, RecordSource records) {
     Settings settings = config.getRoster().getSettings();
-    if (settings.optimizer() == Optimizer.NESTEROV) {
+    if (settings.optimizer() == Optimizer.NEWTON) {
       return new PatientTrainer(records, settings.records());
     }
     if (settings.unit() == PrivacyUnit.PATIENT) {

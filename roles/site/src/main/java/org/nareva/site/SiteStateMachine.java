@@ -277,11 +277,15 @@ public final class SiteStateMachine {
       throw new RefusedException(
           Reason.INVALID_SPEC, "the spec's model_hash is not that of the downloaded model");
     }
-    if (spec.getMessage().getMechanism() < RoundSpec.CURRENT_MECHANISM) {
+    int mechanism =
+        spec.getCalibration().query().hasPatientUnit()
+            ? RoundSpec.PATIENT_MECHANISM
+            : RoundSpec.HOSPITAL_MECHANISM;
+    if (spec.getMessage().getMechanism() != mechanism) {
       throw new RefusedException(
           Reason.INVALID_SPEC,
-          "the spec has mechanism %d, expected at least %d"
-              .formatted(spec.getMessage().getMechanism(), RoundSpec.CURRENT_MECHANISM));
+          "the spec has mechanism %d, expected %d"
+              .formatted(spec.getMessage().getMechanism(), mechanism));
     }
     Calibration calibration = spec.getCalibration();
     if (calibration.floor() < minSites) {

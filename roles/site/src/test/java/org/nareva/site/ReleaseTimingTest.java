@@ -104,7 +104,7 @@ class ReleaseTimingTest {
         spec.toBuilder()
             .setSigma(spec.getSigma() + sigmaChange)
             .setMechanism(mechanism)
-            .setUploadBits(mechanism == RoundSpec.CURRENT_MECHANISM ? spec.getUploadBits() : 0)
+            .setUploadBits(mechanism == RoundSpec.HOSPITAL_MECHANISM ? spec.getUploadBits() : 0)
             .build()
             .toByteString();
     site.region.publishView(view.toBuilder().setSpec(invalid).build(), site.federation.model);

@@ -32,7 +32,7 @@ final class StatisticsCheck {
       throws InterruptedException {
     Settings settings = config.getRoster().getSettings();
     if (config.getSelf().role() != Role.SITE
-        || settings.optimizer() != Optimizer.NESTEROV
+        || settings.optimizer() != Optimizer.NEWTON
         || settings.records() == null
         || !(config.getRecords() instanceof RecordsConfig.Csv(Path file))) {
       return List.of();

@@ -83,7 +83,7 @@ final class LifetimeSpend {
           unknownCost,
           Long::sum);
       mayHaveUsedOwnTrainer |=
-          !isFirstRoster || roster.getSettings().optimizer() != Optimizer.NESTEROV;
+          !isFirstRoster || roster.getSettings().optimizer() != Optimizer.NEWTON;
       mayHaveUsedAutomaticDuration = true;
     }
   }

@@ -217,13 +217,7 @@ final class PrivacyReport {
         LifetimeSpend.FloorRange.create(roster, policy.minSites())
             .streamFloors()
             .boxed()
-            .flatMap(
-                floor ->
-                    settings.unit().listQueries().stream()
-                        .map(
-                            query ->
-                                settings.computeCalibration(
-                                    query, settings.dimension(), rosterSize, floor)))
+            .map(floor -> settings.computeCalibration(settings.dimension(), rosterSize, floor))
             .max(
                 Comparator.comparingInt(Calibration::uploadBits)
                     .thenComparingInt(Calibration::modulus))

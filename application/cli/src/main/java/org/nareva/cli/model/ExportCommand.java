@@ -39,15 +39,15 @@ final class ExportCommand extends ScoringCommand {
       throw new IllegalArgumentException("--output must end in .csv or .onnx, but is " + output);
     }
     requireModelOutput(output);
-    var vocabulary = new Vocabulary(schema);
+    var vocabulary = new Vocabulary(schema, featureMap);
     CsvSummary summary =
-        CsvRecords.createUnlabelled(csvFile, schema, weights.length)
+        CsvRecords.createUnlabelled(csvFile, schema, featureMap)
             .readRows(List.of(), vocabulary::addRow, (_, _) -> {});
     OutputFiles.write(
         output,
         name.endsWith(".csv")
-            ? stream -> writeTable(stream, vocabulary, weights)
-            : OnnxExport.createModel(weights, schema, vocabulary)::writeTo);
+            ? stream -> writeTable(stream, vocabulary, weights, schema)
+            : OnnxExport.createModel(weights, featureMap, schema, vocabulary)::writeTo);
     out.printf(
         "Saved %s with %d features. It lists every category and code of %s.%n",
         output, vocabulary.getFeatures().size(), csvArgument);
@@ -59,7 +59,8 @@ final class ExportCommand extends ScoringCommand {
     return true;
   }
 
-  private static void writeTable(OutputStream stream, Vocabulary vocabulary, float[] weights)
+  private void writeTable(
+      OutputStream stream, Vocabulary vocabulary, float[] weights, RecordSchema schema)
       throws IOException {
     var table = new CsvOutput(new OutputStreamWriter(stream, StandardCharsets.UTF_8));
     table.writeRow(List.of("feature", "coefficient", "column", "kind"));
@@ -72,6 +73,14 @@ final class ExportCommand extends ScoringCommand {
               Float.toString(feature.getWeight(weights)),
               feature.column(),
               feature.kind().name().toLowerCase(Locale.ROOT)));
+    }
+    for (String column : featureMap.hasKnots() ? schema.numeric() : List.<String>of()) {
+      int rank = featureMap.getRank(column);
+      float[] knots = featureMap.getKnots(rank);
+      for (int knot = 0; knot < knots.length; knot++) {
+        String weight = Float.toString(weights[featureMap.getKnotIndex(rank, knot)]);
+        table.writeRow(List.of(column + " at " + knots[knot], weight, column, "knot"));
+      }
     }
     table.flush();
   }

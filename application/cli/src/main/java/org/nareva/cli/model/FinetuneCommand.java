@@ -50,7 +50,7 @@ final class FinetuneCommand extends ScoringCommand {
     CsvSummary summary;
     try (var records =
         EncodedRecords.encodeFile(
-            new CsvRecords(csvFile, schema, weights.length),
+            new CsvRecords(csvFile, schema, featureMap),
             output.toAbsolutePath().resolveSibling(""))) {
       summary = records.getSummary();
       float[] priorMean =
@@ -88,7 +88,7 @@ final class FinetuneCommand extends ScoringCommand {
           .getErr()
           .println("Without --patient-id, each row counts as another patient.");
     }
-    var source = new CsvRecords(csvFile, schema, weights.length);
+    var source = new CsvRecords(csvFile, schema, featureMap);
     // Reading the id column skips the rows with an unreadable id, which are records too.
     LongStream.Builder lineBuilder = LongStream.builder();
     IntStream.Builder idHashBuilder = IntStream.builder();

@@ -15,7 +15,6 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Version;
-import org.nareva.records.RecordSchema;
 import org.nareva.storage.BlobId;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.InvalidTensorFileException;
@@ -60,9 +59,8 @@ final class ModelFiles {
   static FloatTensors readForPublication(NodeConfig config, Path file, Duration timeout)
       throws IOException, InterruptedException {
     FloatTensors model = readModel(config, file);
-    RecordSchema records = config.getRoster().getSettings().records();
     try {
-      ModelDescription.requirePublishable(model, records);
+      config.getRoster().getSettings().requirePublishable(model);
     } catch (InvalidTensorFileException e) {
       if (ModelDescription.isAttached(model) || !isSavedVersion(config, file, timeout)) {
         throw new IllegalArgumentException(file + ": " + e.getMessage(), e);

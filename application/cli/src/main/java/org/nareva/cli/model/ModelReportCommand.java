@@ -29,7 +29,7 @@ final class ModelReportCommand extends VersionCommand {
             .orElseThrow(
                 () ->
                     new IllegalArgumentException(
-                        "this version has no evaluation; that needs records.evaluation, and a statistics round after the first"));
+                        "this version has no evaluation; that needs the built-in model under the patient unit, and two training rounds"));
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
       out.println(evaluation.toJson());
@@ -39,7 +39,7 @@ final class ModelReportCommand extends VersionCommand {
         "Measured on %s. The 95%% intervals include the privacy noise.%n%n",
         evaluation.gradientRoundsSince() == 0
             ? "these weights"
-            : "the weights of " + evaluation.gradientRoundsSince() + " gradient rounds earlier");
+            : "the weights of " + evaluation.gradientRoundsSince() + " training rounds earlier");
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("GROUP", "RECORDS", "AUC", "BRIER", "PREDICTED", "OBSERVED"));
     for (PrivateEvaluation.Group group : evaluation.groups()) {

@@ -18,6 +18,7 @@ import org.nareva.protocol.v1.Onnx;
 import org.nareva.protocol.v1.Onnx.Attribute;
 import org.nareva.protocol.v1.Onnx.ElementType;
 import org.nareva.records.Feature;
+import org.nareva.records.FeatureMap;
 import org.nareva.records.RecordSchema;
 import org.nareva.records.Vocabulary;
 
@@ -37,13 +38,15 @@ final class OnnxExport {
 
   private final Onnx.Graph.Builder graph = Onnx.Graph.newBuilder().setName("nareva");
   private final float[] weights;
+  private final FeatureMap featureMap;
 
   /** Starts every generated name, and no column's name: all tensors share one namespace. */
   private final String namePrefix;
 
   private final String outputName;
 
-  private OnnxExport(float[] weights, RecordSchema schema) {
+  private OnnxExport(float[] weights, FeatureMap featureMap, RecordSchema schema) {
+    this.featureMap = featureMap;
     this.weights = weights;
     List<String> columns =
         Stream.of(schema.categorical(), schema.codeLists(), schema.numeric())
@@ -57,14 +60,15 @@ final class OnnxExport {
     outputName = columns.contains(OUTPUT_NAME) ? namePrefix + OUTPUT_NAME : OUTPUT_NAME;
   }
 
-  static Onnx.Model createModel(float[] weights, RecordSchema schema, Vocabulary vocabulary) {
+  static Onnx.Model createModel(
+      float[] weights, FeatureMap featureMap, RecordSchema schema, Vocabulary vocabulary) {
     return Onnx.Model.newBuilder()
         .setIrVersion(IR_VERSION)
         .setProducerName("nareva")
         .addOperatorSets(Onnx.OperatorSet.newBuilder().setVersion(OPERATOR_SET_VERSION))
         .addOperatorSets(
             Onnx.OperatorSet.newBuilder().setDomain(ML_DOMAIN).setVersion(ML_OPERATOR_SET_VERSION))
-        .setGraph(new OnnxExport(weights, schema).buildGraph(schema, vocabulary))
+        .setGraph(new OnnxExport(weights, featureMap, schema).buildGraph(schema, vocabulary))
         .build();
   }
 
@@ -83,7 +87,11 @@ final class OnnxExport {
     }
     for (String column : schema.numeric()) {
       graph.addInputs(createPort(column, ElementType.DOUBLE, /* isList= */ false));
-      logit = addNode("Add", logit, addNumberTerm(column, listSquaredBounds(column, vocabulary)));
+      String term =
+          featureMap.hasKnots()
+              ? addKnotTerm(column)
+              : addNumberTerm(column, listSquaredBounds(column, vocabulary));
+      logit = addNode("Add", logit, term);
     }
     return graph
         .addNodes(createNode("Sigmoid", addCast(logit, ElementType.FLOAT)).addOutputs(outputName))
@@ -166,6 +174,41 @@ final class OnnxExport {
         .toArray();
   }
 
+  /**
+   * Adds to the first knot's weight each segment's rise, times the share of it below the number.
+   */
+  private String addKnotTerm(String column) {
+    int rank = featureMap.getRank(column);
+    float[] knots = featureMap.getKnots(rank);
+    // A last segment without a rise serves a column that has one knot.
+    double[] starts = new double[knots.length];
+    double[] widths = new double[knots.length];
+    double[] rises = new double[knots.length];
+    for (int knot = 0; knot < knots.length; knot++) {
+      int next = Math.min(knot + 1, knots.length - 1);
+      starts[knot] = knots[knot];
+      widths[knot] = next == knot ? 1 : knots[next] - starts[knot];
+      rises[knot] =
+          (double) weights[featureMap.getKnotIndex(rank, next)]
+              - weights[featureMap.getKnotIndex(rank, knot)];
+    }
+    String rounded = addCast(column, ElementType.FLOAT);
+    String shares =
+        addNode(
+            "Div",
+            addNode("Sub", addCast(rounded, ElementType.DOUBLE), addConstant(starts)),
+            addConstant(widths));
+    String clamped = addNode("Min", addNode("Max", shares, addConstant(0)), addConstant(1));
+    return addNode(
+        "Where",
+        addNode("IsNaN", rounded),
+        addConstant(weights[featureMap.getMissingIndex(rank)]),
+        addNode(
+            "Add",
+            addConstant(weights[featureMap.getKnotIndex(rank, 0)]),
+            addRowSum(addNode("Mul", clamped, addConstant(rises)))));
+  }
+
   private String addNumberTerm(String column, double[] bounds) {
     String logarithm =
         addNode(
@@ -208,7 +251,7 @@ final class OnnxExport {
   }
 
   private double getWeight(String column, Feature.Kind kind, String name) {
-    return Feature.create(column, kind, name).getWeight(weights);
+    return featureMap.createFeature(column, kind, name).getWeight(weights);
   }
 
   private String addRowSum(String input) {

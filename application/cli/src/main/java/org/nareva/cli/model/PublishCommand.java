@@ -1,5 +1,8 @@
 package org.nareva.cli.model;
 
+import org.nareva.model.evaluation.PrivateEvaluation;
+import org.nareva.records.RecordSchema;
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -176,11 +179,40 @@ abstract class PublishCommand implements Callable<Integer> {
         description = "It replaces any earlier approval.")
     long versionNumber;
 
+    @Option(
+        names = "--accept-miscalibration",
+        description = "Approve although the version's evaluation shows wrong risks.")
+    boolean acceptsMiscalibration;
+
+    private void checkCalibration(NodeConfig config) throws IOException, InterruptedException {
+      RecordSchema records = config.getRoster().getSettings().records();
+      Optional<PrivateEvaluation> evaluation = Optional.empty();
+      if (records != null && records.evaluation() != null) {
+        FloatTensors model =
+            ModelDownload.readBuiltIn(
+                config,
+                target -> ModelDownload.saveWeights(config, OptionalLong.of(versionNumber), target, options.getTimeout()));
+        evaluation = PrivateEvaluation.find(model.metadata());
+      }
+      Optional<String> problem = evaluation.flatMap(PrivateEvaluation::findMiscalibration);
+      if (problem.isPresent() && !acceptsMiscalibration) {
+        throw new IllegalArgumentException(
+            "the evaluation of version %d shows miscalibration: %s; approve another version, or pass --accept-miscalibration"
+                .formatted(versionNumber, problem.get()));
+      }
+      if (evaluation.map(found -> found.groups().getFirst().observedRate()).isEmpty()) {
+        spec.commandLine()
+            .getErr()
+            .printf("No evaluation has measured the calibration of version %d.%n", versionNumber);
+      }
+    }
+
     @Override
     int runRequest(NodeConfig config) throws IOException, InterruptedException {
       if (versionNumber < 1) {
         throw new IllegalArgumentException("VERSION must be at least 1, not " + versionNumber);
       }
+      checkCalibration(config);
       // One wait for the round in progress, and one until its version is served.
       long endNanos = System.nanoTime() + computeTimeout(config).multipliedBy(2).toNanos();
       while (true) {

@@ -9,7 +9,6 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +21,7 @@ import org.nareva.model.ModelFile;
 import org.nareva.model.evaluation.ScoreExplainer;
 import org.nareva.model.hospital.RiskCalibration;
 import org.nareva.records.CsvSummary;
+import org.nareva.records.FeatureMap;
 import org.nareva.records.RecordSchema;
 import org.nareva.storage.OutputFiles;
 import org.nareva.tensors.FloatTensors;
@@ -44,6 +44,7 @@ abstract class ScoringCommand extends VersionCommand {
   Path csvFile;
 
   FloatTensors model;
+  FeatureMap featureMap;
   private ModelDescription description;
 
   @Option(
@@ -71,7 +72,7 @@ abstract class ScoringCommand extends VersionCommand {
    * {@code hasFittedIntercept}, the file keeps the calibration warning.
    */
   void saveLocalModel(float[] weights, Path output, boolean hasFittedIntercept) throws IOException {
-    Map<String, String> metadata = new HashMap<>(new ScoreExplainer(model).getMetadata());
+    Map<String, String> metadata = ScoreExplainer.selectMetadata(model);
     if (!hasFittedIntercept) {
       metadata.putAll(RiskCalibration.fromWeights(model).toMetadata());
     }
@@ -85,6 +86,7 @@ abstract class ScoringCommand extends VersionCommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     RecordSchema schema = isModelFile(options.path) ? loadStandaloneModel() : loadFederationModel();
+    featureMap = FeatureMap.fromModel(model, schema);
     if (printsProbabilities()
         && (description.privacy() != ModelDescription.Privacy.UNNOISED
             || RiskCalibration.hasLabel(model))) {

@@ -27,14 +27,17 @@ import org.nareva.config.Settings;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.evaluation.CalibrationLine;
 import org.nareva.model.evaluation.Evaluation;
-import org.nareva.model.fitting.FineTuning;
+import org.nareva.model.fitting.ReferenceModel;
+import org.nareva.model.patient.RoundLayout;
 import org.nareva.privacy.Calibration;
 import org.nareva.records.CsvRecords;
 import org.nareva.records.EncodedRecords;
+import org.nareva.records.FeatureMap;
 import org.nareva.records.InvalidRecordsException;
 import org.nareva.records.RecordSource;
 import org.nareva.records.synthetic.SyntheticRecords;
 import org.nareva.storage.DurableFiles;
+import org.nareva.tensors.FloatTensors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -51,7 +54,6 @@ final class SimulateCommand implements Callable<Integer> {
   private static final int SYNTHETIC_HELD_OUT_COUNT = 100_000;
   private static final int MAX_ROW_COUNT = 20;
   private static final double PLOT_COLUMNS_PER_AUC = 100;
-  private static final double BASELINE_PRIOR_DEVIATION = 0.3;
 
   /** One model's quality on the held-out records. {@code round} is null for a baseline. */
   record Score(
@@ -75,7 +77,8 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(
       names = "--max-dimension",
       paramLabel = "N",
-      description = "Simulate a larger model with this many weights. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Simulate a larger model with this many weights, or what its numeric columns need. Default: ${DEFAULT-VALUE}.")
   int maxDimension = 1 << 19;
 
   @Option(
@@ -111,11 +114,7 @@ final class SimulateCommand implements Callable<Integer> {
       throws IOException {
     InitialModel initial = federation.initialModel();
     Settings settings =
-        initial == null
-            ? federation
-                .settings()
-                .withDimension(Math.min(maxDimension, federation.settings().dimension()))
-            : federation.settings();
+        initial == null ? reduceDimension(federation.settings()) : federation.settings();
     List<NodePlan> rosterSites =
         federation.nodes().stream().filter(node -> node.records() != null).toList();
     List<NodePlan> plans = omitSmallRegions(rosterSites);
@@ -129,20 +128,11 @@ final class SimulateCommand implements Callable<Integer> {
     List<TrainingSimulation.Site> sites = new ArrayList<>();
     for (NodePlan plan : plans) {
       RecordSource source =
-          switch (Objects.requireNonNull(plan.records())) {
-            case RecordsConfig.Synthetic(long seed, int hospitalIndex, int recordCount) ->
-                new SyntheticRecords(seed, hospitalIndex, recordCount, settings.dimension());
-            case RecordsConfig.Csv(Path path) -> {
-              EncodedRecords records =
-                  closer.register(
-                      EncodedRecords.encodeFile(
-                          openCsv(path, settings),
-                          directory,
-                          settings.unit() == PrivacyUnit.PATIENT));
-              printWarnings(path, records);
-              yield records;
-            }
-          };
+          openSite(plan, settings, settings.createTrainingMap(), directory, closer);
+      if (plan.records() instanceof RecordsConfig.Csv(Path path)
+          && source instanceof EncodedRecords records) {
+        printWarnings(path, records);
+      }
       sites.add(new TrainingSimulation.Site(source, plan.weight()));
     }
     var simulation =
@@ -156,16 +146,53 @@ final class SimulateCommand implements Callable<Integer> {
             directory.resolve("copy"));
     long roundCount = settings.countRounds();
     for (long round = 1; round <= roundCount; round++) {
-      float[] weights = simulation.runRound();
+      FloatTensors model = simulation.runRound();
       if (round % Math.ceilDiv(roundCount, MAX_ROW_COUNT) == 0 || round == roundCount) {
-        addScore("round " + round, round, Evaluation.createReport(weights, heldOut));
+        RecordSource scored =
+            FeatureMap.fromModel(model, settings.records()).convertSource(heldOut);
+        addScore("round " + round, round, Evaluation.createReport(model.values(), scored));
       }
     }
     if (trainsBaselines) {
-      List<RecordSource> sources = sites.stream().map(TrainingSimulation.Site::records).toList();
-      addBaseline("largest site", findLargestSite(sources), heldOut);
-      addBaseline("pooled", RecordSource.concatenate(sources), heldOut);
+      var rawMap = FeatureMap.createRaw(settings.dimension(), settings.records());
+      List<RecordSource> sources = new ArrayList<>();
+      for (NodePlan plan : plans) {
+        sources.add(openSite(plan, settings, rawMap, directory, closer));
+      }
+      int columnCount = rawMap.getColumnCount();
+      addScore(
+          "largest site",
+          null,
+          ReferenceModel.evaluate(findLargestSite(sources), heldOut, columnCount));
+      addScore(
+          "pooled",
+          null,
+          ReferenceModel.evaluate(RecordSource.concatenate(sources), heldOut, columnCount));
     }
+  }
+
+  private Settings reduceDimension(Settings settings) {
+    int minDimension =
+        settings.unit() == PrivacyUnit.PATIENT
+            ? RoundLayout.computeFullDimension(settings.records())
+            : 1;
+    return settings.withDimension(
+        Math.min(Math.max(maxDimension, minDimension), settings.dimension()));
+  }
+
+  private static RecordSource openSite(
+      NodePlan plan, Settings settings, FeatureMap featureMap, Path directory, Closer closer)
+      throws IOException {
+    return switch (Objects.requireNonNull(plan.records())) {
+      case RecordsConfig.Synthetic(long seed, int hospitalIndex, int recordCount) ->
+          new SyntheticRecords(seed, hospitalIndex, recordCount, settings.dimension());
+      case RecordsConfig.Csv(Path path) ->
+          closer.register(
+              EncodedRecords.encodeFile(
+                  openCsv(path, settings, featureMap),
+                  directory,
+                  settings.unit() == PrivacyUnit.PATIENT));
+    };
   }
 
   /** Names each omitted region on standard error. */
@@ -190,7 +217,13 @@ final class SimulateCommand implements Callable<Integer> {
       NodePlan firstSite, Settings settings, Path directory, Closer closer) throws IOException {
     if (heldOutFile != null) {
       EncodedRecords records =
-          closer.register(EncodedRecords.encodeFile(openCsv(heldOutFile, settings), directory));
+          closer.register(
+              EncodedRecords.encodeFile(
+                  openCsv(
+                      heldOutFile,
+                      settings,
+                      FeatureMap.createRaw(settings.dimension(), settings.records())),
+                  directory));
       printWarnings(heldOutFile, records);
       if (records.getSummary().getMinorityClassCount() == 0) {
         throw new InvalidRecordsException(heldOutFile, "AUC needs both labels");
@@ -211,11 +244,11 @@ final class SimulateCommand implements Callable<Integer> {
     }
   }
 
-  private static CsvRecords openCsv(Path path, Settings settings) {
+  private static CsvRecords openCsv(Path path, Settings settings, FeatureMap featureMap) {
     if (settings.records() == null) {
       throw new ConfigException("the federation has no [records] table that describes " + path);
     }
-    return new CsvRecords(path, settings.records(), settings.dimension());
+    return new CsvRecords(path, settings.records(), featureMap);
   }
 
   private static RecordSource findLargestSite(List<RecordSource> sites) throws IOException {
@@ -226,13 +259,6 @@ final class SimulateCommand implements Callable<Integer> {
       sitesBySize.putIfAbsent(recordCount[0], site);
     }
     return sitesBySize.sequencedValues().getLast();
-  }
-
-  private void addBaseline(String name, RecordSource records, RecordSource heldOut)
-      throws IOException {
-    float[] weights =
-        FineTuning.fitWeights(new float[records.getDimension()], records, BASELINE_PRIOR_DEVIATION);
-    addScore(name, null, Evaluation.createReport(weights, heldOut));
   }
 
   private void addScore(String name, @Nullable Long round, Evaluation.Report report) {

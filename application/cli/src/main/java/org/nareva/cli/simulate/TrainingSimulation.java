@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.nareva.config.Settings;
 import org.nareva.derivation.ServerStep;
-import org.nareva.documents.RoundSpec;
 import org.nareva.masking.Keystream;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.ModelDescription;
@@ -19,7 +18,6 @@ import org.nareva.model.hospital.ReadmissionTrainer;
 import org.nareva.model.patient.PatientTrainer;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Release;
-import org.nareva.protocol.v1.Version;
 import org.nareva.records.RecordSource;
 import org.nareva.records.TimeBudget;
 import org.nareva.tensors.FloatTensors;
@@ -58,14 +56,11 @@ final class TrainingSimulation {
   }
 
   /** Runs the next round, and returns its published weights. */
-  float[] runRound() throws IOException {
+  FloatTensors runRound() throws IOException {
     Optional<byte[]> copy = TrainingCopy.encode(checkpoint);
-    Version.Builder base = Version.newBuilder().setRound(round);
-    copy.ifPresent(bytes -> base.getTrainingCopyBuilder().setSize(bytes.length));
     round++;
     Calibration calibration =
         settings.computeCalibration(
-            RoundSpec.selectQuery(settings, base.build()),
             settings.dimension(),
             (int) rosterWeights.getCount(),
             Calibration.computeFloor(settings.minSites(), settings.floorFraction(), sites.size()));
@@ -102,7 +97,7 @@ final class TrainingSimulation {
             .withDescription(
                 new ModelDescription(
                     "simulation", ModelDescription.Privacy.NOISED, settings.records()));
-    return checkpoint.weights().values();
+    return checkpoint.weights();
   }
 
   /** {@code sum} is in grid units. */
@@ -111,7 +106,7 @@ final class TrainingSimulation {
     try {
       if (calibration.query().hasPatientUnit()) {
         new PatientTrainer(site.records(), settings.records())
-            .computeSum(model, calibration)
+            .computeSum(model)
             .roundValues(calibration, (index, value) -> addValue(sum, index, value));
         return;
       }

@@ -7,7 +7,7 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.nareva.model.ModelFile;
-import org.nareva.model.patient.FeatureStatistics;
+import org.nareva.model.nesterov.FeatureStatistics;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.InvalidTensorFileException;
 

@@ -17,8 +17,10 @@ import org.nareva.model.ModelFile;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.hospital.CalibratedOptimizer;
 import org.nareva.model.hospital.InterceptQuery;
-import org.nareva.model.patient.FeatureStatistics;
-import org.nareva.model.patient.NesterovState;
+import org.nareva.model.nesterov.FeatureStatistics;
+import org.nareva.model.nesterov.NesterovState;
+import org.nareva.model.patient.NewtonOptimizer;
+import org.nareva.records.FeatureMap;
 import org.nareva.records.RecordSchema;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.FrozenTensors;
@@ -26,8 +28,9 @@ import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.Safetensors;
 
 /**
- * The compact form in which sites download a sparse readmission model: a {@link QuantizedCopy}, a
- * {@link SparseCopy} under the patient unit, or a {@link BitmapCopy} for a version of format 1.
+ * The compact form in which sites download a sparse readmission model: a {@link QuantizedCopy}, or
+ * an {@link ExactCopy} under the patient unit. Stored versions also have a {@link SparseCopy} or a
+ * {@link BitmapCopy}.
  *
  * <p>Rounding errors do not accumulate: a site releases a difference, which the server step adds to
  * its own unrounded state.
@@ -53,6 +56,9 @@ public final class TrainingCopy {
    */
   public static Optional<byte[]> encode(Checkpoint checkpoint) throws InvalidTensorFileException {
     FloatTensors model = checkpoint.weights();
+    if (FeatureMap.hasKnots(model) || NewtonOptimizer.ownsState(checkpoint.optimizerState())) {
+      return isSparseBuiltIn(model) ? Optional.of(ExactCopy.encodeModel(model)) : Optional.empty();
+    }
     if (FeatureStatistics.isAttached(checkpoint.optimizerState())) {
       return NesterovState.hasTrainingCopy(checkpoint.optimizerState())
           ? Optional.of(SparseCopy.encodeState(checkpoint.optimizerState(), model.values().length))
@@ -108,6 +114,7 @@ public final class TrainingCopy {
       byte[] magic = input.readNBytes(QuantizedCopy.MAGIC.length());
       return switch (new String(magic, StandardCharsets.US_ASCII)) {
         case QuantizedCopy.MAGIC -> QuantizedCopy.readModel(input, Files.size(file), weights);
+        case ExactCopy.MAGIC -> ExactCopy.readModel(input, weights);
         case SparseCopy.MAGIC -> SparseCopy.readModel(input, weights);
         case BitmapCopy.MAGIC -> BitmapCopy.readModel(input, Files.size(file), weights);
         default -> {

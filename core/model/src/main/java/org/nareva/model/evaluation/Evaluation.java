@@ -8,8 +8,11 @@ import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.fitting.LogisticObjective;
 import org.nareva.records.EncodedRecord;
+import org.nareva.records.FeatureMap;
+import org.nareva.records.RecordSchema;
 import org.nareva.records.RecordSource;
 import org.nareva.tensors.Dimensions;
+import org.nareva.tensors.FloatTensors;
 
 /** Scores records with a model. */
 public final class Evaluation {
@@ -98,6 +101,14 @@ public final class Evaluation {
     var evaluation = new Evaluation(weights);
     records.forEach(evaluation::addRecord);
     return evaluation.createReport();
+  }
+
+  /**
+   * Returns the AUC of {@code model} on {@linkplain FeatureMap#createRaw raw} or synthetic records.
+   */
+  public static double computeAuc(
+      FloatTensors model, @Nullable RecordSchema schema, RecordSource raw) throws IOException {
+    return computeAuc(model.values(), FeatureMap.fromModel(model, schema).convertSource(raw));
   }
 
   /** Summarizes the logits of the positive and negative records, each in ascending order. */

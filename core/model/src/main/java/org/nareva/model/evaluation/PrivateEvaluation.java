@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public record PrivateEvaluation(long gradientRoundsSince, List<Group> groups) {
   private static final String METADATA_KEY = "evaluation";
+  private static final double MAX_CALIBRATION_RATIO = 1.25;
   private static final JsonMapper JSON =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
 
@@ -58,6 +60,44 @@ public record PrivateEvaluation(long gradientRoundsSince, List<Group> groups) {
     try (InputStream input = Files.newInputStream(weightsFile)) {
       return find(SafetensorsHeader.read(input, Files.size(weightsFile)).metadata());
     }
+  }
+
+  /**
+   * Describes a miscalibration of over 25% that the 95% intervals do not explain: of the mean risk,
+   * or of the records in one range of predictions.
+   */
+  public Optional<String> findMiscalibration() {
+    Group all = groups.getFirst();
+    if (all.meanPrediction != null && all.observedRate != null) {
+      Estimate predicted = all.meanPrediction;
+      if (isOutside(
+          all.observedRate,
+          predicted.value - predicted.margin,
+          predicted.value + predicted.margin)) {
+        return Optional.of(
+            String.format(
+                Locale.ROOT,
+                "the mean predicted risk is %.3f, and the observed rate %.3f",
+                predicted.value,
+                all.observedRate.value));
+      }
+    }
+    return all.calibration.stream()
+        .filter(bin -> isOutside(bin.observedRate, bin.lowerBound, bin.upperBound))
+        .map(
+            bin ->
+                String.format(
+                    Locale.ROOT,
+                    "predicted risks of %.3f to %.3f have an observed rate of %.3f",
+                    bin.lowerBound,
+                    bin.upperBound,
+                    bin.observedRate.value))
+        .findFirst();
+  }
+
+  private static boolean isOutside(Estimate observed, double lowerBound, double upperBound) {
+    return (observed.value + observed.margin) * MAX_CALIBRATION_RATIO < lowerBound
+        || observed.value - observed.margin > upperBound * MAX_CALIBRATION_RATIO;
   }
 
   public String toJson() {

@@ -3,8 +3,6 @@ package org.nareva.model.evaluation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,14 +10,16 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.DoubleStream;
 import org.nareva.model.fitting.FineTuning;
-import org.nareva.model.patient.FeatureStatistics;
+import org.nareva.model.patient.FeatureEncoding;
+import org.nareva.model.patient.RoundLayout;
 import org.nareva.records.CsvRecords;
 import org.nareva.records.CsvRow;
 import org.nareva.records.EncodedRecord;
 import org.nareva.records.Feature;
+import org.nareva.records.FeatureMap;
 import org.nareva.records.RecordSchema;
-import org.nareva.records.RowEncoder;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.InvalidTensorFileException;
 
@@ -31,8 +31,11 @@ public final class RecordsComparison {
   private static final double MAX_ODDS_RATIO = 4;
   private static final double MIN_RATE_DEVIATIONS = 3;
 
-  /** Of a logarithm's mean, in national standard deviations. */
-  private static final double MAX_MEAN_SHIFT = 2;
+  /** The national quantiles of 5.5% and 94.5%, between which a site's median is expected. */
+  private static final int LOW_QUANTILE = 4;
+
+  private static final int MEDIAN_QUANTILE = 8;
+  private static final int HIGH_QUANTILE = 12;
 
   /** The part of a column's values that the national frequencies must account for. */
   private static final double MIN_OVERLAP = 0.2;
@@ -40,19 +43,22 @@ public final class RecordsComparison {
   /** One column's features. */
   private static final class Column {
     final Map<Integer, Integer> countsByIndex = new HashMap<>();
-    final DoubleSummaryStatistics logarithms = new DoubleSummaryStatistics();
+    final DoubleStream.Builder numbers = DoubleStream.builder();
   }
 
-  private final FeatureStatistics statistics;
-  private final int dimension;
+  private final FeatureEncoding encoding;
+  private final FeatureMap featureMap;
+  private final EncodedRecord scored;
   private final Evaluation evaluation;
   private final Map<String, Column> columns = new LinkedHashMap<>();
   private final List<String> findings = new ArrayList<>();
 
   private RecordsComparison(FloatTensors model, RecordSchema schema)
       throws InvalidTensorFileException {
-    dimension = model.values().length;
-    statistics = FeatureStatistics.readFrom(model, dimension);
+    int dimension = model.values().length;
+    encoding = FeatureEncoding.readFrom(model, new RoundLayout(dimension, schema));
+    featureMap = FeatureMap.fromModel(model, schema);
+    scored = new EncodedRecord(dimension);
     evaluation = new Evaluation(model.values());
     schema.listFeatureColumns().forEach(name -> columns.put(name, new Column()));
   }
@@ -62,11 +68,11 @@ public final class RecordsComparison {
    */
   public static Optional<List<String>> compareFile(
       Path file, RecordSchema schema, FloatTensors model) throws IOException {
-    if (!FeatureStatistics.isAttached(model)) {
+    if (!FeatureEncoding.isAttached(model)) {
       return Optional.empty();
     }
     var comparison = new RecordsComparison(model, schema);
-    new CsvRecords(file, schema, comparison.dimension)
+    new CsvRecords(file, schema, FeatureMap.createRaw(model.values().length, schema))
         .readRows(List.of(), comparison::addRow, (_, _) -> {});
     Evaluation.Report report = comparison.evaluation.createReport();
     comparison.compareLabel(schema.label(), report);
@@ -76,22 +82,22 @@ public final class RecordsComparison {
   }
 
   private void addRow(CsvRow row) {
-    evaluation.addRecord(row.record());
+    featureMap.convertRecord(row.record(), index -> index, scored);
+    evaluation.addRecord(scored);
     for (List<Feature> features : row.featuresByColumn()) {
       for (Feature feature : features) {
         Column column = Objects.requireNonNull(columns.get(feature.column()));
-        if (feature.kind() == Feature.Kind.LOGARITHM) {
-          column.logarithms.accept(feature.value());
+        if (feature.kind() == Feature.Kind.NUMBER) {
+          column.numbers.add(feature.value());
         } else if (!feature.name().isEmpty()) {
-          column.countsByIndex.merge(
-              EncodedRecord.computeIndex(feature.hash(), dimension), 1, Integer::sum);
+          column.countsByIndex.merge(FeatureMap.foldCodeIndex(feature.index()), 1, Integer::sum);
         }
       }
     }
   }
 
   private void compareLabel(String name, Evaluation.Report report) {
-    double nationalRate = statistics.baseRate();
+    double nationalRate = encoding.getBaseRate();
     double rate = (double) report.positiveCount() / report.recordCount();
     double oddsRatio = rate * (1 - nationalRate) / (nationalRate * (1 - rate));
     double deviation = Math.sqrt(nationalRate * (1 - nationalRate) / report.recordCount());
@@ -117,17 +123,18 @@ public final class RecordsComparison {
   }
 
   private void compareColumn(String name, Column column, int recordCount) {
-    if (column.countsByIndex.isEmpty()) {
+    double[] numbers = column.numbers.build().sorted().toArray();
+    if (numbers.length > 0) {
+      compareMedian(name, numbers[numbers.length / 2]);
+    } else if (column.countsByIndex.isEmpty()) {
       addFinding(name, "every cell is missing");
-    } else if (column.logarithms.getCount() > 0) {
-      compareNumbers(name, column.logarithms.getAverage());
     } else {
       double codeCount = 0;
       double explainedCount = 0;
       for (Map.Entry<Integer, Integer> entry : column.countsByIndex.entrySet()) {
         codeCount += entry.getValue();
         explainedCount +=
-            Math.min(entry.getValue(), recordCount * statistics.getMean(entry.getKey()));
+            Math.min(entry.getValue(), recordCount * encoding.getCodeFrequency(entry.getKey()));
       }
       if (explainedCount < MIN_OVERLAP * codeCount) {
         addFinding(
@@ -140,34 +147,20 @@ public final class RecordsComparison {
     }
   }
 
-  /** The national moments count a missing number as 0. */
-  private void compareNumbers(String name, double localMean) {
-    int index = EncodedRecord.computeIndex(RowEncoder.hashColumn(name), dimension);
-    int position = Arrays.binarySearch(statistics.indices(), index);
-    if (position < 0) {
-      return;
-    }
-    long missingHash = Feature.create(name, Feature.Kind.MISSING_NUMBER, "").hash();
-    double presentFraction =
-        1 - statistics.getMean(EncodedRecord.computeIndex(missingHash, dimension));
-    double overallMean = statistics.getMean(index);
-    double mean = overallMean / presentFraction;
-    double variance =
-        (statistics.variances()[position] + overallMean * overallMean) / presentFraction
-            - mean * mean;
-    if (Math.abs(localMean - mean) > MAX_MEAN_SHIFT * Math.sqrt(variance)) {
+  private void compareMedian(String name, double median) {
+    float[] quantiles = encoding.getQuantiles(featureMap.getRank(name));
+    // A knot is rounded down by up to one part in 4,096.
+    double tolerance = Math.abs(median) / 1024;
+    if (median + tolerance < quantiles[LOW_QUANTILE]
+        || median - tolerance > quantiles[HIGH_QUANTILE]) {
       addFinding(
           name,
           String.format(
               Locale.ROOT,
               "a typical value is %.3g, and %.3g nationally; check the unit",
-              invertLogarithm(localMean),
-              invertLogarithm(mean)));
+              median,
+              quantiles[MEDIAN_QUANTILE]));
     }
-  }
-
-  private static double invertLogarithm(double logarithm) {
-    return Math.copySign(Math.expm1(Math.abs(logarithm)), logarithm);
   }
 
   private void addFinding(String column, String detail) {

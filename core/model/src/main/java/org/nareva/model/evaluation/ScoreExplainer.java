@@ -2,17 +2,22 @@ package org.nareva.model.evaluation;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.nareva.model.patient.FeatureStatistics;
+import org.nareva.model.nesterov.FeatureStatistics;
+import org.nareva.model.patient.FeatureEncoding;
 import org.nareva.records.CsvRow;
-import org.nareva.records.EncodedRecord;
 import org.nareva.records.Feature;
+import org.nareva.records.FeatureMap;
+import org.nareva.records.RecordSchema;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.InvalidTensorFileException;
 
@@ -22,33 +27,42 @@ public final class ScoreExplainer {
   public record Contribution(String label, double logOdds) {}
 
   private final float[] weights;
-  private final @Nullable FeatureStatistics statistics;
+  private final @Nullable IntToDoubleFunction means;
 
   /** By column: the count of non-missing categories or codes, and that of the unseen ones. */
   private final Map<String, long[]> codeCounts = new LinkedHashMap<>();
 
-  public ScoreExplainer(FloatTensors model) throws InvalidTensorFileException {
+  public ScoreExplainer(FloatTensors model, RecordSchema schema) throws InvalidTensorFileException {
     weights = model.values();
-    statistics =
-        FeatureStatistics.isAttached(model)
-            ? FeatureStatistics.readFrom(model, weights.length)
-            : null;
+    means = NationalStatistics.findMeans(model, schema).orElse(null);
   }
 
-  /** Returns the metadata that an adapted copy of the model must keep for this class. */
-  public Map<String, String> getMetadata() {
-    return statistics == null ? Map.of() : statistics.toMetadata();
+  /** Returns the metadata that an adapted copy of {@code model} must keep for its scores. */
+  public static Map<String, String> selectMetadata(FloatTensors model) {
+    Map<String, String> metadata = new HashMap<>(model.metadata());
+    metadata
+        .keySet()
+        .retainAll(
+            Set.of(
+                FeatureMap.METADATA_KEY,
+                FeatureEncoding.METADATA_KEY,
+                FeatureStatistics.METADATA_KEY));
+    return metadata;
   }
 
   /** Returns the row's terms, the largest magnitude first. */
   public List<Contribution> listContributions(CsvRow row) {
     List<Contribution> contributions = new ArrayList<>();
-    for (List<Feature> features : row.featuresByColumn()) {
-      if (!features.isEmpty() && features.getFirst().kind() == Feature.Kind.LOGARITHM) {
+    for (int column = 0; column < row.featuresByColumn().size(); column++) {
+      List<Feature> features = row.featuresByColumn().get(column);
+      Feature.Kind kind = features.isEmpty() ? null : features.getFirst().kind();
+      if (kind == Feature.Kind.LOGARITHM || kind == Feature.Kind.KNOT) {
+        String label =
+            kind == Feature.Kind.KNOT
+                ? features.getFirst().column() + " = " + row.featureCells().get(column).strip()
+                : features.get(1).formatLabel();
         contributions.add(
-            new Contribution(
-                features.get(1).formatLabel(),
-                features.stream().mapToDouble(this::computeTerm).sum()));
+            new Contribution(label, features.stream().mapToDouble(this::computeTerm).sum()));
       } else {
         features.forEach(
             feature ->
@@ -69,9 +83,7 @@ public final class ScoreExplainer {
           long[] counts = codeCounts.computeIfAbsent(feature.column(), _ -> new long[2]);
           counts[0]++;
           counts[1] +=
-              (statistics == null ? feature.getWeight(weights) == 0 : findMean(feature) == 0)
-                  ? 1
-                  : 0;
+              (means == null ? feature.getWeight(weights) == 0 : findMean(feature) == 0) ? 1 : 0;
         }
       }
     }
@@ -91,7 +103,7 @@ public final class ScoreExplainer {
                         entry.getKey()))
             .collect(Collectors.joining(", "));
     String prefix =
-        statistics == null
+        means == null
             ? "Codes without a weight, as most unseen ones are: "
             : "Codes that were unseen or rare in training: ";
     return shares.isEmpty() ? Optional.empty() : Optional.of(prefix + shares);
@@ -104,8 +116,6 @@ public final class ScoreExplainer {
   }
 
   private double findMean(Feature feature) {
-    return statistics == null
-        ? 0
-        : statistics.getMean(EncodedRecord.computeIndex(feature.hash(), weights.length));
+    return means == null ? 0 : means.applyAsDouble(feature.index());
   }
 }

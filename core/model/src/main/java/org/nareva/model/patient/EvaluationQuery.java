@@ -12,11 +12,11 @@ import org.nareva.records.EncodedRecord;
 import org.nareva.records.EvaluationSettings;
 
 /**
- * The coordinates that held-out patients fill in a statistics round. They add nothing else, so the
+ * The coordinates that held-out patients fill in each round. They add nothing else, so the
  * evaluation needs no budget of its own. Each group has a histogram of scores for each label, the
  * sum of its predictions, and the sum of their squared errors.
  */
-final class EvaluationQuery {
+public final class EvaluationQuery {
   /** In log-odds. They are fixed, because a supplied model comes without a base rate. */
   private static final double[] BIN_BOUNDS = {
     -7, -6, -5, -4.5, -4, -3.5, -3, -2.7, -2.4, -2.1, -1.8, -1.5, -1, -0.5, 0, 1, 2
@@ -35,30 +35,36 @@ final class EvaluationQuery {
 
   private static final double MAX_MARGIN = 0.1;
 
+  /** Keeps residuals far from subnormal numbers, with which a model could slow a site down. */
+  private static final double MAX_LOGIT = 30;
+
   private final List<String> groupNames;
   private final double heldOutFraction;
   private final double clipNorm;
 
-  EvaluationQuery(EvaluationSettings settings) {
+  public EvaluationQuery(EvaluationSettings settings) {
     groupNames = settings.listGroupNames();
     heldOutFraction = settings.heldOutFraction();
     clipNorm = MAX_RECORD_COUNT * Math.sqrt(1.0 + settings.subgroups().size());
   }
 
-  int getLength() {
+  /** Gives the same bits on every JVM, as the proof of sensitivity and audits require. */
+  static double computeProbability(double logit) {
+    return 1 / (1 + StrictMath.exp(-Math.clamp(logit, -MAX_LOGIT, MAX_LOGIT)));
+  }
+
+  public int getLength() {
     return groupNames.size() * GROUP_LENGTH;
   }
 
-  /**
-   * Adds a held-out record to the current patient. This query's slots start at {@code firstSlot}.
-   */
-  void addRecord(EncodedRecord record, double logit, PatientSum sum, int firstSlot) {
+  /** Adds a held-out record to the current patient. */
+  void addRecord(EncodedRecord record, double logit, PatientSum sum) {
     int position = Arrays.binarySearch(BIN_BOUNDS, logit);
     int bin = position < 0 ? ~position : position + 1;
-    double probability = PatientGradient.computeProbability(logit);
+    double probability = computeProbability(logit);
     double error = record.isPositive() ? 1 - probability : probability;
     for (int groups = record.getEvaluationGroups(); groups != 0; groups &= groups - 1) {
-      int start = firstSlot + GROUP_LENGTH * Integer.numberOfTrailingZeros(groups);
+      int start = GROUP_LENGTH * Integer.numberOfTrailingZeros(groups);
       sum.addValue(start + (record.isPositive() ? BIN_COUNT : 0) + bin, 1 / clipNorm);
       sum.addValue(start + PREDICTION_SUM, probability / clipNorm);
       sum.addValue(start + SQUARED_ERROR_SUM, error * error / clipNorm);
@@ -66,10 +72,9 @@ final class EvaluationQuery {
   }
 
   /** Predicts whether a round with {@code noise}, in clip norms, would give the overall AUC. */
-  boolean isInformative(FeatureStatistics statistics, int siteCount, double noise) {
-    double recordCount =
-        siteCount * (double) statistics.recordCount() * heldOutFraction / (1 - heldOutFraction);
-    double minorityCount = recordCount * Math.min(statistics.baseRate(), 1 - statistics.baseRate());
+  public boolean isInformative(double trainingRecordCount, double baseRate, double noise) {
+    double recordCount = trainingRecordCount * heldOutFraction / (1 - heldOutFraction);
+    double minorityCount = recordCount * Math.min(baseRate, 1 - baseRate);
     return Evaluation.NORMAL_QUANTILE * clipNorm * noise * Math.sqrt(BIN_COUNT / 2.0)
         <= MAX_MARGIN * minorityCount;
   }
@@ -80,7 +85,7 @@ final class EvaluationQuery {
    * @param isMechanism3 reproduces a stored version, whose AUC margin covers only calibration
    *     slopes from 0 to 2
    */
-  PrivateEvaluation estimateQuality(double[] sums, double noise, boolean isMechanism3) {
+  public PrivateEvaluation estimateQuality(double[] sums, double noise, boolean isMechanism3) {
     List<PrivateEvaluation.Group> groups = new ArrayList<>();
     for (String name : groupNames) {
       int start = groups.size() * GROUP_LENGTH;
@@ -103,10 +108,8 @@ final class EvaluationQuery {
       if (rate != null) {
         bins.add(
             new PrivateEvaluation.Bin(
-                bin == 0 ? 0 : (float) PatientGradient.computeProbability(BIN_BOUNDS[bin - 1]),
-                bin == BIN_COUNT - 1
-                    ? 1
-                    : (float) PatientGradient.computeProbability(BIN_BOUNDS[bin]),
+                bin == 0 ? 0 : (float) computeProbability(BIN_BOUNDS[bin - 1]),
+                bin == BIN_COUNT - 1 ? 1 : (float) computeProbability(BIN_BOUNDS[bin]),
                 rate));
       }
     }

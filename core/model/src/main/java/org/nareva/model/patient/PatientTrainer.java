@@ -2,59 +2,66 @@ package org.nareva.model.patient;
 
 import java.io.IOException;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.Trainer;
-import org.nareva.privacy.Calibration;
-import org.nareva.privacy.Query;
+import org.nareva.privacy.PatientSum;
 import org.nareva.privacy.SiteSum;
+import org.nareva.records.CompactRecords;
+import org.nareva.records.EncodedRecord;
+import org.nareva.records.FeatureMap;
 import org.nareva.records.RecordSchema;
 import org.nareva.records.RecordSource;
 import org.nareva.tensors.Dimensions;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.InvalidTensorFileException;
 
-/** The built-in trainer under the patient unit. Deterministic and thread-safe. */
+/**
+ * The built-in trainer under the patient unit. A patient adds either to the round's query or, if
+ * held out, to the evaluation of the round's model. Deterministic and thread-safe.
+ */
 public final class PatientTrainer implements Trainer {
-  private static final FeatureStatistics TRIAL_STATISTICS =
-      new FeatureStatistics(1, 1, 0.5f, 1, new int[0], new float[0], new float[0]);
+  /** In clip norms. It makes a code of about 10 patients frequent. */
+  private static final double TRIAL_NOISE = 0.5;
 
   private final RecordSource records;
-  private final StatisticsQuery statisticsQuery;
+  private final RoundLayout layout;
 
-  /** {@code schema} is null for synthetic records. */
+  /** {@code records} are {@linkplain FeatureMap#createRaw raw}, or synthetic with no schema. */
   public PatientTrainer(RecordSource records, @Nullable RecordSchema schema) {
     if (!records.isGroupedByPatient()) {
       throw new IllegalArgumentException("records must be grouped by patient");
     }
     this.records = records;
-    statisticsQuery = new StatisticsQuery(records.getDimension(), schema);
+    layout = new RoundLayout(records.getDimension(), schema);
   }
 
   /** Returns, without reading a record, whether {@link #computeSum} accepts {@code model}. */
-  public boolean acceptsModel(FloatTensors model, Query query) {
+  public boolean acceptsModel(FloatTensors model) {
     try {
-      if (query != Query.PATIENT_STATISTICS) {
-        var _ = FeatureStatistics.readFrom(model, records.getDimension());
-      }
+      var _ = FeatureMap.fromModel(model, layout.schema);
+      var _ = findEncoding(model);
       return true;
     } catch (InvalidTensorFileException _) {
       return false;
     }
   }
 
-  /** Answers the query of {@code calibration} from all records, however long that takes. */
-  public SiteSum computeSum(FloatTensors model, Calibration calibration) throws IOException {
+  /**
+   * Sums over all records, however long that takes: histograms if {@code model} has no encoding
+   * yet, and otherwise the gradient and the Hessian.
+   */
+  public SiteSum computeSum(FloatTensors model) throws IOException {
     Dimensions.requireMatch(model.values(), records.getDimension());
-    if (calibration.query() == Query.PATIENT_STATISTICS) {
-      return statisticsQuery.sumPatients(records.toCompact(), model.values());
-    }
-    FeatureStatistics statistics = FeatureStatistics.readFrom(model, records.getDimension());
-    return sumGradients(model, statistics, new GradientScales(statistics, calibration));
+    return computeSum(model, findEncoding(model), records.toCompact());
   }
 
-  /** Does the work of a gradient round, so that its time can be measured. */
+  /** Does the work of both kinds of round, so that its time bounds that of either. */
   public void runTrial(FloatTensors model) throws IOException {
-    var _ = sumGradients(model, TRIAL_STATISTICS, new GradientScales(TRIAL_STATISTICS, 1));
+    CompactRecords compact = records.toCompact();
+    double[] counts = new double[layout.length];
+    computeSum(model, null, compact).addTo(counts);
+    var _ = computeSum(model, FeatureEncoding.estimate(layout, counts, TRIAL_NOISE), compact);
   }
 
   @Override
@@ -67,9 +74,48 @@ public final class PatientTrainer implements Trainer {
     throw new UnsupportedOperationException("this trainer serves only the patient unit");
   }
 
-  private SiteSum sumGradients(
-      FloatTensors model, FeatureStatistics statistics, GradientScales scales) throws IOException {
-    return new PatientGradient(records.toCompact(), model.values(), statistics, scales)
-        .sumPatients();
+  private @Nullable FeatureEncoding findEncoding(FloatTensors model)
+      throws InvalidTensorFileException {
+    return FeatureEncoding.isAttached(model) ? FeatureEncoding.readFrom(model, layout) : null;
+  }
+
+  private SiteSum computeSum(
+      FloatTensors model, @Nullable FeatureEncoding encoding, CompactRecords compact)
+      throws IOException {
+    int[] rawIndices = compact.indices();
+    PatientQuery query =
+        encoding == null
+            ? new HistogramQuery(layout, rawIndices)
+            : new NewtonQuery(encoding, model.values(), rawIndices);
+    EvaluationQuery evaluation = layout.findEvaluation().orElse(null);
+    int evaluationEnd = layout.evaluationStart + (evaluation == null ? 0 : evaluation.getLength());
+    var evaluationSum =
+        new PatientSum(
+            IntStream.range(layout.evaluationStart, evaluationEnd).toArray(),
+            new int[0],
+            new double[0]);
+    FeatureMap featureMap = FeatureMap.fromModel(model, layout.schema);
+    var scored = new EncodedRecord(layout.dimension);
+    // The first record decides, so that no patient can be in both sums.
+    long[] position = {-1};
+    boolean[] isHeldOut = {false};
+    compact.forEachPatient(
+        record -> {
+          if (record.getPosition() != position[0]) {
+            position[0] = record.getPosition();
+            isHeldOut[0] = record.getEvaluationGroups() != 0;
+          }
+          if (evaluation != null && isHeldOut[0]) {
+            featureMap.convertRecord(record, slot -> rawIndices[slot], scored);
+            evaluation.addRecord(scored, scored.computeLogit(model.values()), evaluationSum);
+          } else {
+            query.addRecord(record);
+          }
+        },
+        () -> {
+          query.commitPatient();
+          evaluationSum.commitPatient();
+        });
+    return query.computeTotal().concatenate(evaluationSum.computeTotal());
   }
 }

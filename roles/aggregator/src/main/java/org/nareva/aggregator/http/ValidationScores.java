@@ -141,9 +141,9 @@ final class ValidationScores implements AutoCloseable {
     if (!ModelFile.isBuiltIn(model)) {
       throw new ConfigException("only the built-in model can be scored; remove [validation]");
     }
+    Settings settings = config.getRoster().getSettings();
     double auc =
-        Evaluation.computeAuc(
-            model.values(), validation.createRecords(config.getRoster().getSettings()));
+        Evaluation.computeAuc(model, settings.records(), validation.createRecords(settings));
     if (Double.isNaN(auc)) {
       throw new ConfigException("the validation records need both positive and negative labels");
     }

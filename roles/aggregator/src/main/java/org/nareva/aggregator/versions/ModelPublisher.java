@@ -17,7 +17,6 @@ import org.nareva.aggregator.v1.GroupState;
 import org.nareva.client.Blobs;
 import org.nareva.documents.OperatorApprovals;
 import org.nareva.documents.Versions;
-import org.nareva.model.ModelDescription;
 import org.nareva.model.ModelFile;
 import org.nareva.model.hospital.RiskCalibration;
 import org.nareva.protocol.Hashes;
@@ -191,7 +190,7 @@ public final class ModelPublisher {
     FloatTensors model;
     try {
       model = ModelFile.requireFinite(Safetensors.readFloats(file.newInput(), file.size()));
-      ModelDescription.requirePublishable(model, replica.getRoster().getSettings().records());
+      replica.getRoster().getSettings().requirePublishable(model);
     } catch (InvalidTensorFileException e) {
       throw new RefusedException(Reason.INVALID_MODEL, String.valueOf(e.getMessage()));
     }

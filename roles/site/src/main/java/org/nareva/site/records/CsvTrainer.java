@@ -66,7 +66,8 @@ public final class CsvTrainer implements Trainer, Closeable {
       NodeConfig config, Path file, FileStamp stamp, LineStatistics lines) throws IOException {
     Settings settings = config.getRoster().getSettings();
     var source =
-        new CsvRecords(file, Objects.requireNonNull(settings.records()), settings.dimension());
+        new CsvRecords(
+            file, Objects.requireNonNull(settings.records()), settings.createTrainingMap());
     EncodedRecords records =
         EncodedRecords.encodeFile(
             source, findScratchDirectory(config), settings.unit() == PrivacyUnit.PATIENT);

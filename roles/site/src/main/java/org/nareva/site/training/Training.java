@@ -180,10 +180,10 @@ public final class Training implements AutoCloseable {
     Duration deadline = config.getRoster().getSettings().schedule().deadline();
     if (plan.trainer()
         .findPatientTrainer()
-        .filter(trainer -> !trainer.acceptsModel(model, calibration.query()))
+        .filter(trainer -> !trainer.acceptsModel(model))
         .isPresent()) {
       throw new RefusedException(
-          Reason.INVALID_MODEL, "the model lacks the statistics that the spec's query needs");
+          Reason.INVALID_MODEL, "the model has a malformed feature encoding");
     }
     var quotients = new AtomicReference<int[]>();
     Task task =
@@ -191,7 +191,7 @@ public final class Training implements AutoCloseable {
           Optional<PatientTrainer> trainer = plan.trainer().findPatientTrainer();
           SiteSum sum =
               trainer.isPresent()
-                  ? trainer.get().computeSum(model, calibration)
+                  ? trainer.get().computeSum(model)
                   : computeTrustedSum(model, spec.getRound());
           quotients.set(sum.splitValues(calibration, remainders));
         };

@@ -68,14 +68,14 @@ public record FederationPlanner(Workload workload, Map<String, Iterator<Endpoint
         switch (workload.trainer()) {
           case RANDOM -> Optimizer.AVERAGING;
           case READMISSION ->
-              workload.unit() == PrivacyUnit.PATIENT ? Optimizer.NESTEROV : Optimizer.CALIBRATED;
+              workload.unit() == PrivacyUnit.PATIENT ? Optimizer.NEWTON : Optimizer.CALIBRATED;
         },
         TrainingSettings.DEFAULT,
         /* records= */ null,
         schedule,
         /* initialModelSha256= */ null,
         workload.unit(),
-        /* wideSums= */ workload.unit() == PrivacyUnit.PATIENT);
+        /* wideSums= */ false);
   }
 
   /** The read API is on loopback until it gets its credentials. */

@@ -17,12 +17,13 @@ import org.nareva.client.ReadEndpoints;
 import org.nareva.client.UnavailableException;
 import org.nareva.config.Roster;
 import org.nareva.documents.Artifact;
-import org.nareva.model.ModelFile;
 import org.nareva.model.evaluation.Evaluation;
 import org.nareva.privacy.Accountant;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Version;
 import org.nareva.records.synthetic.SyntheticRecords;
+import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.Safetensors;
 import tools.jackson.databind.JsonNode;
 
 /** Reads each saved version as a user would, and computes its epsilon and held-out AUC. */
@@ -132,10 +133,11 @@ final class VersionEvaluator implements AutoCloseable {
       return null;
     }
     reader.downloadArtifact(version, Artifact.WEIGHTS, weightsFile);
-    float[] weights = ModelFile.read(weightsFile);
+    FloatTensors model = Safetensors.readFloats(weightsFile);
     Files.delete(weightsFile);
     return Evaluation.computeAuc(
-        weights,
+        model,
+        /* schema= */ null,
         SyntheticRecords.createValidationSet(
             workload.seed(), VALIDATION_RECORD_COUNT, workload.dimension()));
   }

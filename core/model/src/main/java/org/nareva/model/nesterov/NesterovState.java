@@ -1,4 +1,4 @@
-package org.nareva.model.patient;
+package org.nareva.model.nesterov;
 
 import java.util.Arrays;
 import java.util.HashMap;

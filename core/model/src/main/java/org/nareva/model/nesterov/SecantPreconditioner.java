@@ -1,4 +1,4 @@
-package org.nareva.model.patient;
+package org.nareva.model.nesterov;
 
 import java.util.ArrayList;
 import java.util.Arrays;

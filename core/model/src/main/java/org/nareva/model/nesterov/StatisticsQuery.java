@@ -1,16 +1,13 @@
-package org.nareva.model.patient;
+package org.nareva.model.nesterov;
 
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.copies.SparseCopy;
-import org.nareva.privacy.PatientSum;
+import org.nareva.model.patient.EvaluationQuery;
 import org.nareva.privacy.Release;
-import org.nareva.privacy.SiteSum;
-import org.nareva.records.CompactRecords;
 import org.nareva.records.RecordSchema;
 
 /**
@@ -19,7 +16,7 @@ import org.nareva.records.RecordSchema;
  * numeric column's logarithm. The scales make these terms of similar size. The coordinates of an
  * {@link EvaluationQuery} follow.
  */
-public final class StatisticsQuery {
+final class StatisticsQuery {
   private static final double LOGARITHM_SCALE = 0.25;
   private static final int TYPICAL_CODE_COUNT = 5;
   private static final int SYNTHETIC_CATEGORY_COUNT = 16;
@@ -41,7 +38,7 @@ public final class StatisticsQuery {
    *
    * @throws IllegalArgumentException if the padding of a release is too short
    */
-  public StatisticsQuery(int dimension, @Nullable RecordSchema schema) {
+  StatisticsQuery(int dimension, @Nullable RecordSchema schema) {
     this.dimension = dimension;
     List<Integer> columnIndices =
         schema == null ? List.of() : schema.computeNumericIndices(dimension);
@@ -83,51 +80,6 @@ public final class StatisticsQuery {
 
   Optional<EvaluationQuery> findEvaluation() {
     return Optional.ofNullable(evaluation);
-  }
-
-  /** Computes a site's contribution, in which held-out patients evaluate {@code weights}. */
-  SiteSum sumPatients(CompactRecords records, float[] weights) throws IOException {
-    int labelSlot = records.indices().length;
-    int[] indices =
-        IntStream.concat(
-                Arrays.stream(records.indices()), IntStream.range(dimension, getTotalLength()))
-            .toArray();
-    int[] columnsBySlot =
-        Arrays.stream(indices).map(index -> Arrays.binarySearch(numericIndices, index)).toArray();
-    var sum = new PatientSum(indices, new int[0], new double[0]);
-    double unit = 1 / clipNorm;
-    float[] weightsBySlot = new float[labelSlot];
-    for (int slot = 0; slot < labelSlot; slot++) {
-      weightsBySlot[slot] = weights[indices[slot]];
-    }
-    records.forEachPatient(
-        record -> {
-          if (evaluation != null && record.getEvaluationGroups() != 0) {
-            evaluation.addRecord(
-                record,
-                record.computeLogit(weightsBySlot),
-                sum,
-                labelSlot + getLength() - dimension);
-            return;
-          }
-          int categoryCount = 0;
-          for (int feature = 0; feature < record.getFeatureCount(); feature++) {
-            int slot = record.getIndex(feature);
-            double value = record.getValue(feature);
-            if (columnsBySlot[slot] < 0) {
-              categoryCount++;
-            } else {
-              value *= LOGARITHM_SCALE;
-              sum.addValue(labelSlot + 2 + columnsBySlot[slot], unit * value * value);
-            }
-            sum.addValue(slot, unit * value);
-          }
-          sum.addValue(0, unit);
-          sum.addValue(labelSlot, record.isPositive() ? unit : 0);
-          sum.addValue(labelSlot + 1, unit * categoryCount / typicalCategoryCount);
-        },
-        sum::commitPatient);
-    return sum.computeTotal();
   }
 
   /**

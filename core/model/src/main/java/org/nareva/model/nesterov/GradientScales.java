@@ -1,4 +1,4 @@
-package org.nareva.model.patient;
+package org.nareva.model.nesterov;
 
 import org.nareva.privacy.Calibration;
 

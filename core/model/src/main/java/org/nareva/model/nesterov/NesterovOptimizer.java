@@ -1,6 +1,6 @@
-package org.nareva.model.patient;
+package org.nareva.model.nesterov;
 
-import static org.nareva.model.patient.SecantPreconditioner.computeDotProduct;
+import static org.nareva.model.nesterov.SecantPreconditioner.computeDotProduct;
 
 import java.util.Arrays;
 import java.util.Comparator;
@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.evaluation.PrivateEvaluation;
+import org.nareva.model.patient.EvaluationQuery;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Query;
 import org.nareva.privacy.SumRange;
@@ -145,7 +146,10 @@ public final class NesterovOptimizer {
   private boolean canEvaluate(StatisticsQuery query, FeatureStatistics statistics) {
     return query
         .findEvaluation()
-        .filter(evaluation -> evaluation.isInformative(statistics, siteCount, noise))
+        .filter(
+            evaluation ->
+                evaluation.isInformative(
+                    siteCount * (double) statistics.recordCount(), statistics.baseRate(), noise))
         .isPresent();
   }
 

@@ -1,4 +1,4 @@
-package org.nareva.model.patient;
+package org.nareva.model.nesterov;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -29,7 +29,7 @@ record FeatureStatistics(
     float[] variances) {
   static final int MAX_FEATURE_COUNT = 1 << 16;
 
-  private static final String METADATA_KEY = "feature_statistics";
+  public static final String METADATA_KEY = "feature_statistics";
   private static final int HEADER_SIZE = Integer.BYTES + 4 * Float.BYTES;
   private static final int FEATURE_SIZE = Integer.BYTES + 2 * Float.BYTES;
 
