@@ -23,6 +23,7 @@ import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.RecoveryCommand;
 import org.nareva.aggregator.v1.RestoreRecords;
 import org.nareva.aggregator.versions.FileRepair;
+import org.nareva.aggregator.watermarks.NationalWatermarks;
 import org.nareva.client.Blobs;
 import org.nareva.config.Roster;
 import org.nareva.documents.Certificates;
@@ -73,6 +74,8 @@ public final class NationalRecovery {
   public Epoch recoverGroup(long term) throws IOException, InterruptedException {
     boolean isRestart = !replica.recovery.hasConfirmedTerm();
     Epoch epoch = claimEpoch();
+    // Compares the log with its watermark, and records a loss.
+    NationalWatermarks.awaitStored(replica);
     Checkpoint certified = Certificates.getCheckpoint(epoch.certificate());
     GroupState before = replica.getState();
     if (certified.getRecordCount() > 0) {
@@ -81,10 +84,8 @@ public final class NationalRecovery {
       replica.config.adoptRoster(roster.toBytes(), roster.getHash(), DurableFiles::write);
     }
     awaitRosterCommit();
-    if (certified.getRecordCount() == 0) {
-      seeding.adoptRegionalRecords();
-    }
     adoptCertifiedRecords(certified);
+    seeding.adoptRegionalRecords(certified);
     invalidVersions.discardRejected();
     // A replica that has been running has repaired its files, or asks its peers when it needs one.
     boolean checksFiles = isRestart || replica.getState().getRecovery().getInProgress();
@@ -93,7 +94,7 @@ public final class NationalRecovery {
       replica.recovery.setProgress("checking the files of every version");
       repeatFileCheck(files::checkVersions);
     }
-    boolean hasLostEntries = replica.recovery.hasLostEntries.get();
+    boolean hasLostEntries = replica.getState().getWatermarks().getHasLostEntries();
     FinishRecovery finish =
         RecoveryPolicy.planFinish(
                 replica.getState(), certified, epoch.getKeyRound(), hasLostEntries)
@@ -106,9 +107,6 @@ public final class NationalRecovery {
         RecordChains.getFiles(finish.getRestoredVersion()).stream().map(Blobs::toId).toList());
     if (checksFiles) {
       repeatFileCheck(files::checkRound);
-    }
-    if (hasLostEntries) {
-      replica.recovery.hasLostEntries.set(false);
     }
     replica.recovery.confirmTerm(term, epoch);
     if (finish.getUsedRound() > 0
@@ -151,13 +149,12 @@ public final class NationalRecovery {
               .formatted(certified.getRecordCount(), servedCount));
       restoreRecords(
           replica,
-          holders.fetchRecords(certified, Math.min(servedCount, certified.getRecordCount() - 1)));
+          holders.fetchRecords(
+              certified, RecoveryPolicy.getFirstMissingNumber(replica.getState(), certified)));
     }
-    if (certified.getRecordCount() > servedCount) {
-      replica.commit(
-          Commands.createRecovery(
-              RecoveryCommand.newBuilder().setSetCertifiedCount(certified.getRecordCount())));
-    }
+    replica.commit(
+        Commands.createRecovery(
+            RecoveryCommand.newBuilder().setSetCertifiedCount(certified.getRecordCount())));
   }
 
   static void restoreRecords(LocalReplica replica, List<ByteString> records)
