@@ -114,7 +114,7 @@ class CsvTableLayoutTest {
     Path file = Files.writeString(directory.resolve("records.csv"), text.replace('/', '\n'));
     List<String> lines = new ArrayList<>();
 
-    CsvRecords.createUnlabelled(file, SCHEMA, 1024)
+    CsvRecords.createUnlabelled(file, SCHEMA, FeatureMap.createLogarithmic(1024, SCHEMA))
         .readRecords(
             record -> lines.add(Long.toString(record.getPosition())),
             row -> {
@@ -220,7 +220,8 @@ class CsvTableLayoutTest {
         Files.writeString(
             directory.resolve("records.csv"), "mrn,age,crp,comment\n1,101,70,positive,\n");
     RecordSchema schema = RecordSchema.create("y", null, null, null, List.of("age", "crp"), null);
-    CsvRecords records = CsvRecords.createUnlabelled(file, schema, 1024);
+    CsvRecords records =
+        CsvRecords.createUnlabelled(file, schema, FeatureMap.createLogarithmic(1024, schema));
 
     assertSoftly(
         softly ->
@@ -274,7 +275,7 @@ class CsvTableLayoutTest {
       throws IOException {
     Path file = Files.writeString(directory.resolve("records.csv"), text);
     List<Long> lines = new ArrayList<>();
-    CsvRecords.createUnlabelled(file, SCHEMA, 1024)
+    CsvRecords.createUnlabelled(file, SCHEMA, FeatureMap.createLogarithmic(1024, SCHEMA))
         .readRows(List.of(idColumns), row -> lines.add(row.record().getPosition()), (_, _) -> {});
     return lines;
   }

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.config.FederationFile;
 import org.nareva.config.Settings;
-import org.nareva.documents.RoundSpec;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.copies.TrainingCopy;
 import org.nareva.model.evaluation.PrivateEvaluation;
@@ -25,7 +24,6 @@ import org.nareva.model.patient.PatientTrainer;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Release;
 import org.nareva.privacy.SiteSum;
-import org.nareva.protocol.v1.Version;
 import org.nareva.records.CsvRecords;
 import org.nareva.records.EncodedRecords;
 import org.nareva.tensors.FloatTensors;
@@ -39,7 +37,6 @@ class LargeSitesTest {
   private static final int ROUND_COUNT = 20;
 
   @TempDir Path directory;
-  private String extraPrivacyKeys = "";
 
   @Test
   void evaluationAndMeanRiskCountEachRecordOfALargeSite() throws IOException {
@@ -58,19 +55,19 @@ class LargeSitesTest {
         EncodedRecords large = encodeRecords(settings, 400_000, /* positiveInterval= */ 4)) {
       for (int round = 0; round < ROUND_COUNT; round++) {
         Optional<byte[]> copy = TrainingCopy.encode(checkpoint);
-        Calibration calibration = selectCalibration(settings, round, copy.isPresent());
+        Calibration calibration = selectCalibration(settings);
         FloatTensors model =
             copy.isEmpty()
                 ? checkpoint.weights()
                 : TrainingCopy.read(Files.write(directory.resolve("copy"), copy.get()), DIMENSION);
         long[] total = new long[Release.getLength(DIMENSION)];
         new PatientTrainer(small, settings.records())
-            .computeSum(model, calibration)
+            .computeSum(model)
             .roundValues(
                 calibration,
                 (index, value) -> total[index] += (SITE_COUNT - LARGE_SITE_COUNT) * value);
         new PatientTrainer(large, settings.records())
-            .computeSum(model, calibration)
+            .computeSum(model)
             .roundValues(calibration, (index, value) -> total[index] += LARGE_SITE_COUNT * value);
         double deviation = calibration.getStandardDeviation(SITE_COUNT);
         int[] aggregate =
@@ -100,38 +97,40 @@ class LargeSitesTest {
 
   @Test
   void ownTrainersLargestSumIsNeitherClampedNorProjected() throws IOException {
-    Settings settings = loadSettings("optimizer = 'averaging'\nserver_rate = 1\n");
-    for (boolean hasTrainingCopy : new boolean[] {false, true}) {
-      Calibration calibration = selectCalibration(settings, 1, hasTrainingCopy);
-      long[] rounded = new long[1];
-
-      SiteSum.fromTrustedUpdate(new float[] {400_000}, 1, 1)
-          .roundValues(calibration, (index, value) -> rounded[index] = value);
-
-      assertThat(rounded).containsExactly(400_000L * calibration.getGrid());
-    }
+    assertThat(computeReleasedNorm(400_000)).isEqualTo(400_000);
   }
 
+  /** Its sum is 100 times that of a site of 20,000, once the model predicts their mean risk. */
   @Test
-  @ExpectedToFail(
-      value = "without wide_sums, the norm limit of 1,400 sites is below 400,000 clip norms",
-      withExceptions = MultipleFailuresError.class)
-  void rosterWithoutWideSumsKeepsTheWeightOfALargeSite() throws IOException {
-    extraPrivacyKeys = ", wide_sums = false";
-    assertThat(computeReleasedNorm(1000)).isEqualTo(1000);
+  void builtInTrainersSiteOfTwoMillionPatientsKeepsItsWeight() throws IOException {
+    Settings settings =
+        loadSettings("[records]\npatient_id = 'id'\nlabel = 'y'\ncategorical = ['ward']\n");
+    Calibration calibration = selectCalibration(settings);
+    double[] sum = new double[Release.getLength(DIMENSION)];
+    try (EncodedRecords records = encodeRecords(settings, 20_000, /* positiveInterval= */ 4)) {
+      var trainer = new PatientTrainer(records, settings.records());
+      Checkpoint initial = settings.createBuiltInModel();
+      trainer.computeSum(initial.weights()).addTo(sum);
+      int[] aggregate =
+          Arrays.stream(sum)
+              .mapToInt(value -> (int) (SITE_COUNT * value / calibration.getUnit()))
+              .toArray();
+      Checkpoint next =
+          ServerStep.createUnweighted(settings, calibration, aggregate, SITE_COUNT, 5)
+              .apply(initial.optimizerState());
+      Arrays.fill(sum, 0);
+      trainer.computeSum(next.weights()).addTo(sum);
+    }
+    int norm = (int) (100 * Math.sqrt(Arrays.stream(sum).map(value -> value * value).sum()));
 
-    double norm = computeReleasedNorm(400_000);
-
-    assertSoftly(softly -> softly.assertThat(norm).isCloseTo(400_000, withinPercentage(1)));
+    assertThat(computeReleasedNorm(norm)).isEqualTo(norm);
   }
 
   @Test
   @ExpectedToFail(
       value = "a site's share of the modulus holds only 400,000 clip norms",
       withExceptions = MultipleFailuresError.class)
-  void siteOfTwoMillionPatientsKeepsItsWeight() throws IOException {
-    assertThat(computeReleasedNorm(400_000)).isEqualTo(400_000);
-
+  void ownTrainersSumOfTwoMillionAlignedPatientsKeepsItsWeight() throws IOException {
     double norm = computeReleasedNorm(2_000_000);
 
     assertSoftly(softly -> softly.assertThat(norm).isCloseTo(2_000_000, withinPercentage(1)));
@@ -139,21 +138,15 @@ class LargeSitesTest {
 
   /** Returns, in clip norms, what the statistics query keeps of a sum of identical patients. */
   private double computeReleasedNorm(int patientCount) throws IOException {
-    Calibration calibration = selectCalibration(loadSettings(""), 0, /* hasTrainingCopy= */ false);
+    Calibration calibration = selectCalibration(loadSettings(""));
     long[] rounded = new long[1];
     SiteSum.fromTrustedUpdate(new float[] {patientCount}, 1, 1)
         .roundValues(calibration, (index, value) -> rounded[index] = value);
     return (double) rounded[0] / calibration.getGrid();
   }
 
-  private static Calibration selectCalibration(
-      Settings settings, int baseRound, boolean hasTrainingCopy) {
-    Version.Builder base = Version.newBuilder().setRound(baseRound);
-    if (hasTrainingCopy) {
-      base.getTrainingCopyBuilder().setSize(1);
-    }
+  private static Calibration selectCalibration(Settings settings) {
     return settings.computeCalibration(
-        RoundSpec.selectQuery(settings, base.build()),
         DIMENSION,
         SITE_COUNT,
         Calibration.computeFloor(settings.minSites(), settings.floorFraction(), SITE_COUNT));
@@ -164,12 +157,12 @@ class LargeSitesTest {
     String text =
         """
         name = "test"
-        privacy = { unit = "patient", planned_rounds = %d%s }
+        privacy = { unit = "patient", planned_rounds = %d }
         regions = [{ id = "north", sites = 8 }]
         [model]
         dimension = %d
         %s"""
-            .formatted(ROUND_COUNT, extraPrivacyKeys, DIMENSION, extraLines);
+            .formatted(ROUND_COUNT, DIMENSION, extraLines);
     return FederationFile.load(Files.writeString(directory.resolve("f.toml"), text)).settings();
   }
 
@@ -184,7 +177,8 @@ class LargeSitesTest {
     }
     Path file = Files.writeString(directory.resolve(recordCount + ".csv"), text);
     return EncodedRecords.encodeFile(
-        new CsvRecords(file, Objects.requireNonNull(settings.records()), DIMENSION),
+        new CsvRecords(
+            file, Objects.requireNonNull(settings.records()), settings.createTrainingMap()),
         directory,
         /* groupedByPatient= */ true);
   }

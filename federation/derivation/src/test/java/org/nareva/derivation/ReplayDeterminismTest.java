@@ -32,7 +32,10 @@ import org.nareva.model.ModelDescription.Privacy;
 import org.nareva.model.TrainingSettings;
 import org.nareva.model.copies.TrainingCopy;
 import org.nareva.privacy.Budget;
+import org.nareva.privacy.Calibration;
+import org.nareva.privacy.Query;
 import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Spec;
 import org.nareva.protocol.v1.Version;
 import org.nareva.tensors.Safetensors;
 
@@ -45,13 +48,18 @@ class ReplayDeterminismTest {
   private static final int DIMENSION = 70_001;
   private static final int ROUND_COUNT = 4;
   private static final List<String> EXPECTED_CHECKSUMS =
-      List.of("AVERAGING 057718ad", "CALIBRATED 9afacba4", "NEWTON d1a32d26");
+      List.of("AVERAGING 057718ad", "CALIBRATED 9afacba4", "NESTEROV d1a32d26", "NEWTON 00000000");
+
+  /** NESTEROV stands for the rounds of mechanism 4 under the patient unit. */
+  private static final List<String> STEP_NAMES =
+      List.of("AVERAGING", "CALIBRATED", "NESTEROV", "NEWTON");
 
   @TempDir static Path directory;
 
   @BeforeAll
   static void writeInputs() throws IOException {
-    for (Optimizer optimizer : Optimizer.values()) {
+    for (String name : STEP_NAMES) {
+      Optimizer optimizer = name.equals("NESTEROV") ? Optimizer.NEWTON : Optimizer.valueOf(name);
       PrivacyUnit unit = optimizer == Optimizer.NEWTON ? PrivacyUnit.PATIENT : PrivacyUnit.HOSPITAL;
       var settings =
           new Settings(
@@ -68,7 +76,7 @@ class ReplayDeterminismTest {
               null,
               unit,
               /* wideSums= */ false);
-      Path path = directory.resolve(optimizer.name());
+      Path path = directory.resolve(name);
       var federation = new TestFederation(path, settings, List.of(8));
       Roster roster = federation.getRoster();
       var random = new Random(1);
@@ -79,6 +87,9 @@ class ReplayDeterminismTest {
             RoundSpec.verify(
                 RoundSpec.create(roster, round, base.build(), 8, federation.createRoundKeys(round)),
                 roster);
+        if (name.equals("NESTEROV")) {
+          spec = createMechanism4Spec(spec, roster);
+        }
         Files.write(path.resolve("spec-" + round), spec.getBytes().toByteArray());
         int limit = (int) (1.5 * spec.getCalibration().getStandardDeviation(8));
         int[] aggregate = new int[spec.getPaddedLength()];
@@ -89,6 +100,24 @@ class ReplayDeterminismTest {
         }
       }
     }
+  }
+
+  private static RoundSpec createMechanism4Spec(RoundSpec current, Roster roster) {
+    Calibration calibration =
+        Calibration.compute(
+            Query.PATIENT_STATISTICS,
+            DIMENSION,
+            8,
+            8,
+            roster.getSettings().budget().getAllowance());
+    Spec.Builder spec =
+        current.getMessage().toBuilder()
+            .setMechanism(4)
+            .setSigma(calibration.sigma())
+            .setQuantizationStep(calibration.quantizationStep())
+            .setModulus(calibration.modulus())
+            .setUploadBits(calibration.uploadBits());
+    return RoundSpec.verify(spec.build().toByteString(), roster);
   }
 
   @ParameterizedTest
@@ -122,8 +151,8 @@ class ReplayDeterminismTest {
 
   /** Prints a checksum of all derived files for each optimizer. */
   public static void main(String[] arguments) throws IOException {
-    for (Optimizer optimizer : Optimizer.values()) {
-      Path path = Path.of(arguments[0], optimizer.name());
+    for (String name : STEP_NAMES) {
+      Path path = Path.of(arguments[0], name);
       Roster roster = new FederationDirectory(path).loadOperator().getRoster();
       var output = new CheckedOutputStream(OutputStream.nullOutputStream(), new CRC32());
       Checkpoint checkpoint = roster.getSettings().createBuiltInModel();
@@ -143,11 +172,11 @@ class ReplayDeterminismTest {
         Safetensors.writeFloats(output, checkpoint.weights());
         Safetensors.writeFloats(output, checkpoint.optimizerState());
         output.write(TrainingCopy.encode(checkpoint).orElse(new byte[0]));
-        if (optimizer != Optimizer.NEWTON) {
+        if (roster.getSettings().unit() == PrivacyUnit.HOSPITAL) {
           output.write(TrainingCopy.encodeWithStep(checkpoint, null, 0.5));
         }
       }
-      System.out.printf("%s %08x%n", optimizer, output.getChecksum().getValue());
+      System.out.printf("%s %08x%n", name, output.getChecksum().getValue());
     }
   }
 }

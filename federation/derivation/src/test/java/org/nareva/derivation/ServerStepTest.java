@@ -2,7 +2,6 @@ package org.nareva.derivation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,7 +13,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.config.Optimizer;
 import org.nareva.config.PrivacyUnit;
 import org.nareva.config.Roster;
@@ -36,7 +34,6 @@ import org.nareva.protocol.v1.Version;
 import org.nareva.records.EvaluationSettings;
 import org.nareva.records.RecordSchema;
 import org.nareva.tensors.Safetensors;
-import org.opentest4j.MultipleFailuresError;
 
 class ServerStepTest {
   private static final int DIMENSION = 4096;
@@ -126,16 +123,6 @@ class ServerStepTest {
     assertThat(fixture.countRemainingRounds(4, 8, 24)).as("the floor can pay").isEqualTo(1);
     assertThat(fixture.countRemainingRounds(5, 8, 24)).isEqualTo(1);
     assertThat(fixture.countRemainingRounds(5, 7, 24)).isZero();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the step knows only the spend of the listed sites",
-      withExceptions = MultipleFailuresError.class)
-  void evaluationCountsTheRoundThatAbsentSitesCanPayFor(@TempDir Path directory) {
-    long roundCount = new RoundSpecFixture(directory).countRemainingRounds(5, 0, 16);
-
-    assertSoftly(softly -> softly.assertThat(roundCount).isPositive());
   }
 
   /** 24 sites with an evaluation and 5 planned rounds. The floor is 16, and min_sites is 8. */

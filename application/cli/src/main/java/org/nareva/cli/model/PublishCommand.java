@@ -1,8 +1,5 @@
 package org.nareva.cli.model;
 
-import org.nareva.model.evaluation.PrivateEvaluation;
-import org.nareva.records.RecordSchema;
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -10,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +23,14 @@ import org.nareva.documents.Versions;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.ModelDescription.Privacy;
 import org.nareva.model.ServerOptimizer;
+import org.nareva.model.evaluation.PrivateEvaluation;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.PublishRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Version;
+import org.nareva.records.RecordSchema;
 import org.nareva.storage.BlobId;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.Safetensors;
@@ -191,7 +191,9 @@ abstract class PublishCommand implements Callable<Integer> {
         FloatTensors model =
             ModelDownload.readBuiltIn(
                 config,
-                target -> ModelDownload.saveWeights(config, OptionalLong.of(versionNumber), target, options.getTimeout()));
+                target ->
+                    ModelDownload.saveWeights(
+                        config, OptionalLong.of(versionNumber), target, options.getTimeout()));
         evaluation = PrivateEvaluation.find(model.metadata());
       }
       Optional<String> problem = evaluation.flatMap(PrivateEvaluation::findMiscalibration);

@@ -25,6 +25,7 @@ import org.nareva.model.evaluation.Evaluation;
 import org.nareva.records.CsvRecords;
 import org.nareva.records.CsvSummary;
 import org.nareva.records.EncodedRecords;
+import org.nareva.records.FeatureMap;
 import org.nareva.records.InvalidRecordsException;
 import org.nareva.records.RecordSchema;
 import org.nareva.records.RecordSource;
@@ -278,7 +279,8 @@ public class CsvRecordsTest {
         Files.writeString(directory.resolve("a.csv"), String.join("\n", header, firstRow, row));
 
     CsvSummary summary =
-        CsvRecords.createUnlabelled(file, SCHEMA, DIMENSION).readRecords(_ -> {}, _ -> {});
+        CsvRecords.createUnlabelled(file, SCHEMA, FeatureMap.createLogarithmic(DIMENSION, SCHEMA))
+            .readRecords(_ -> {}, _ -> {});
 
     assertThat(summary.getRecordCount()).isEqualTo(isRecord ? 2 : 1);
     assertThat(summary.getInvalidRowCount()).isZero();
@@ -307,7 +309,7 @@ public class CsvRecordsTest {
     RecordSchema schema = RecordSchema.create("readmitted", null, null, null, List.of("x"), null);
     List<String> valuesByLine = new ArrayList<>();
 
-    CsvRecords.createUnlabelled(file, schema, DIMENSION)
+    CsvRecords.createUnlabelled(file, schema, FeatureMap.createLogarithmic(DIMENSION, schema))
         .readRows(
             List.of("id"),
             row -> {
@@ -328,7 +330,8 @@ public class CsvRecordsTest {
   void fileWhoseRowsMayAllBeShiftedGetsNoScore(String text) throws IOException {
     Path file = Files.writeString(directory.resolve("a.csv"), text);
     RecordSchema schema = RecordSchema.create("readmitted", null, null, null, List.of("x"), null);
-    CsvRecords records = CsvRecords.createUnlabelled(file, schema, DIMENSION);
+    CsvRecords records =
+        CsvRecords.createUnlabelled(file, schema, FeatureMap.createLogarithmic(DIMENSION, schema));
 
     assertThatThrownBy(() -> records.readRows(List.of("id"), _ -> {}, (_, _) -> {}))
         .hasMessageContaining("row names");
@@ -339,7 +342,8 @@ public class CsvRecordsTest {
     Path file = Files.writeString(directory.resolve("a.csv"), "x,ward,note\n7,Surgery, general,\n");
     RecordSchema schema =
         RecordSchema.create("readmitted", null, null, List.of("ward"), List.of("x"), null);
-    CsvRecords records = CsvRecords.createUnlabelled(file, schema, DIMENSION);
+    CsvRecords records =
+        CsvRecords.createUnlabelled(file, schema, FeatureMap.createLogarithmic(DIMENSION, schema));
 
     assertThatThrownBy(() -> records.readRows(List.of(), _ -> {}, (_, _) -> {}))
         .hasMessageContaining("the header has 3");
@@ -383,7 +387,8 @@ public class CsvRecordsTest {
   void predictionNeedsNoLabelAndReportsLines() throws IOException {
     Path file = Files.writeString(directory.resolve("a.csv"), "ward,lab_value,codes\n\na,1,b\n");
     List<Long> lines = new ArrayList<>();
-    CsvRecords.createUnlabelled(file, SCHEMA, 1).forEach(record -> lines.add(record.getPosition()));
+    CsvRecords.createUnlabelled(file, SCHEMA, FeatureMap.createLogarithmic(1, SCHEMA))
+        .forEach(record -> lines.add(record.getPosition()));
     assertThat(lines).containsExactly(3L);
   }
 

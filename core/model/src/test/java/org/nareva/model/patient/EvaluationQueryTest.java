@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -25,16 +24,16 @@ import org.nareva.model.evaluation.PrivateEvaluation.Estimate;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.PatientSum;
 import org.nareva.privacy.Query;
+import org.nareva.privacy.Release;
 import org.nareva.records.CodeSystem;
 import org.nareva.records.CsvRecords;
 import org.nareva.records.EncodedRecord;
 import org.nareva.records.EncodedRecords;
 import org.nareva.records.EvaluationSettings;
 import org.nareva.records.RecordSchema;
-import org.nareva.tensors.FloatTensors;
 
 class EvaluationQueryTest {
-  private static final int DIMENSION = 100;
+  private static final int DIMENSION = 1000;
   private static final int TRIAL_COUNT = 400;
   private static final EvaluationSettings SETTINGS = new EvaluationSettings(0.5, Map.of());
   private static final Calibration CALIBRATION =
@@ -120,17 +119,15 @@ class EvaluationQueryTest {
 
   @Test
   void tooMuchNoiseGivesNoEstimateAndIsPredicted() throws IOException {
-    var statistics = new FeatureStatistics(625, 1, 0.2f, 1, new int[0], new float[0], new float[0]);
     var query = new EvaluationQuery(SETTINGS);
 
     assertThat(evaluateSample(new Random(1), 20, 1).auc()).isNull();
-    assertThat(query.isInformative(statistics, 8, 20)).isFalse();
-    assertThat(query.isInformative(statistics, 8, 3)).isTrue();
+    assertThat(query.isInformative(5000, 0.2, 20)).isFalse();
+    assertThat(query.isInformative(5000, 0.2, 3)).isTrue();
   }
 
   @Test
-  void heldOutPatientsEnterNeitherGradientsNorStatistics(@TempDir Path directory)
-      throws IOException {
+  void heldOutPatientsEnterOnlyTheEvaluation(@TempDir Path directory) throws IOException {
     var schema =
         RecordSchema.fromJson("y", null, null, List.of("x"), null, null, null, 3, "id", SETTINGS);
     String rows =
@@ -142,27 +139,18 @@ class EvaluationQueryTest {
     var source =
         new CsvRecords(
             Files.writeString(directory.resolve("a.csv"), "id,x,y\n" + rows), schema, DIMENSION);
-    var statistics = new FeatureStatistics(625, 1, 0.2f, 1, new int[0], new float[0], new float[0]);
-    var model =
-        new FloatTensors(
-            ModelFile.createLayout(DIMENSION), new float[DIMENSION], statistics.toMetadata());
-    List<Integer> indices = new ArrayList<>();
+    double[] total = new double[Release.getLength(DIMENSION)];
+
     try (var records = EncodedRecords.encodeFile(source, directory, /* groupedByPatient= */ true)) {
-      for (Query query : List.of(Query.PATIENT_GRADIENT, Query.PATIENT_STATISTICS)) {
-        Calibration calibration = Calibration.compute(query, DIMENSION, 8, 8, 1L << 33);
-        new PatientTrainer(records, schema)
-            .computeSum(model, calibration)
-            .roundValues(
-                calibration,
-                (index, value) -> {
-                  if (value != 0) {
-                    indices.add(index);
-                  }
-                });
-      }
+      new PatientTrainer(records, schema)
+          .computeSum(ModelFile.createTensors(new float[DIMENSION]))
+          .addTo(total);
     }
 
-    assertThat(indices).hasSize(3).allMatch(index -> index >= DIMENSION + 2);
+    var layout = new RoundLayout(DIMENSION, schema);
+    assertThat(IntStream.range(0, total.length).filter(index -> total[index] != 0))
+        .hasSize(3)
+        .allMatch(index -> index >= layout.evaluationStart && index < layout.positiveCountIndex);
   }
 
   private static double drawLogit(Random random, boolean positive) {
@@ -180,7 +168,7 @@ class EvaluationQueryTest {
     for (int patient = 0; patient < 5000; patient++) {
       record.setPositive(random.nextInt(5) == 0);
       double centeredLogit = drawLogit(random, record.isPositive()) + Math.log(4);
-      query.addRecord(record, centeredLogit / slope - Math.log(4), sum, 0);
+      query.addRecord(record, centeredLogit / slope - Math.log(4), sum);
       sum.commitPatient();
     }
     double[] total = new double[query.getLength()];

@@ -27,12 +27,13 @@ import org.nareva.privacy.SumRange;
 import org.nareva.records.CsvRecords;
 import org.nareva.records.EncodedRecords;
 import org.nareva.records.EvaluationSettings;
+import org.nareva.records.FeatureMap;
 import org.nareva.records.RecordSchema;
 import org.nareva.tensors.FloatTensors;
 
 /** Adds one patient's lines to a file, and measures the change in the site's integer vector. */
 class PatientSensitivityTest {
-  private static final int DIMENSION = 500;
+  private static final int DIMENSION = 4000;
   private static final String HEADER = "id,ward,lab,dose,codes,readmitted";
   private static final RecordSchema SCHEMA =
       RecordSchema.fromJson(
@@ -137,22 +138,23 @@ class PatientSensitivityTest {
     try (EncodedRecords first = encodeLines(lines);
         EncodedRecords second = encodeLines(neighbor)) {
       for (int trial = 0; trial < 24; trial++) {
-        // With a large allowance or roster, the clamp and the projection are active.
+        // With a large allowance or roster, the projection is active.
         Calibration calibration =
             Calibration.compute(
-                trial % 4 == 0 ? Query.PATIENT_STATISTICS : Query.PATIENT_GRADIENT,
-                trial < 16 ? SumRange.NARROW : SumRange.BUILT_IN_TRAINER,
+                Query.PATIENT_STATISTICS,
+                trial < 16 ? SumRange.NARROW : SumRange.WIDE,
                 DIMENSION,
                 random.nextBoolean() ? 8 : 1400,
                 8,
                 1L << random.nextInt(30, 52));
-        FloatTensors model = createModel(random, /* isExtreme= */ trial % 4 == 3);
+        FloatTensors model =
+            createModel(random, /* hasEncoding= */ trial % 4 != 0, /* isExtreme= */ trial % 4 == 3);
         long[] difference = new long[Release.getLength(DIMENSION)];
         new PatientTrainer(first, SCHEMA)
-            .computeSum(model, calibration)
+            .computeSum(model)
             .roundValues(calibration, (index, value) -> difference[index] += value);
         new PatientTrainer(second, SCHEMA)
-            .computeSum(model, calibration)
+            .computeSum(model)
             .roundValues(calibration, (index, value) -> difference[index] -= value);
         double norm =
             Math.sqrt(Arrays.stream(difference).asDoubleStream().map(value -> value * value).sum());
@@ -162,22 +164,20 @@ class PatientSensitivityTest {
     return maxChange;
   }
 
-  private static FloatTensors createModel(Random random, boolean isExtreme) {
-    float[] scalars = drawValues(random, 4, isExtreme);
-    int[] indices = random.ints(100, 1, DIMENSION).distinct().sorted().toArray();
-    var statistics =
-        new FeatureStatistics(
-            1000 * scalars[0],
-            scalars[1],
-            scalars[2],
-            scalars[3],
-            indices,
-            drawValues(random, indices.length, isExtreme),
-            drawValues(random, indices.length, isExtreme));
+  private static FloatTensors createModel(Random random, boolean hasEncoding, boolean isExtreme) {
+    var layout = new RoundLayout(DIMENSION, SCHEMA);
+    double[] counts = new double[layout.length];
+    // Random counts give arbitrary frequencies, knots and norms, as a dishonest aggregator could.
+    double density = random.nextDouble() * random.nextDouble();
+    Arrays.setAll(counts, _ -> random.nextDouble() < density ? 1000 * random.nextDouble() : 0);
+    counts[0] = 2000 * random.nextDouble();
+    if (random.nextBoolean()) {
+      Arrays.fill(counts, layout.sizesStart, layout.getTreeStart(0), 0);
+    }
     return new FloatTensors(
         ModelFile.createLayout(DIMENSION),
         drawValues(random, DIMENSION, isExtreme),
-        statistics.toMetadata());
+        hasEncoding ? FeatureEncoding.estimate(layout, counts, 1).toMetadata() : Map.of());
   }
 
   private static float[] drawValues(Random random, int count, boolean isExtreme) {
@@ -206,6 +206,8 @@ class PatientSensitivityTest {
         Files.writeString(
             directory.resolve("records.csv"), HEADER + "\n" + String.join("\n", lines));
     return EncodedRecords.encodeFile(
-        new CsvRecords(file, SCHEMA, DIMENSION), directory, /* groupedByPatient= */ true);
+        new CsvRecords(file, SCHEMA, FeatureMap.createRaw(DIMENSION, SCHEMA)),
+        directory,
+        /* groupedByPatient= */ true);
   }
 }

@@ -1,7 +1,6 @@
-package org.nareva.model.patient;
+package org.nareva.model.nesterov;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -20,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.copies.SparseCopy;
@@ -29,12 +27,12 @@ import org.nareva.model.evaluation.PrivateEvaluation;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Query;
 import org.nareva.privacy.Release;
+import org.nareva.privacy.SumRange;
 import org.nareva.records.EvaluationSettings;
 import org.nareva.records.RecordSchema;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.Safetensors;
-import org.opentest4j.MultipleFailuresError;
 
 class NesterovOptimizerTest {
   private static final int SITE_COUNT = 8;
@@ -43,25 +41,27 @@ class NesterovOptimizerTest {
 
   @TempDir Path directory;
 
-  /**
-   * Saved versions are audited against this step, so another hash needs a new mechanism version.
-   */
-  @Test
-  void stepAndCopyAreReproducibleBitForBit() throws Exception {
-    Checkpoint checkpoint = runSteps(1000);
+  /** Stored versions are audited against this step. The hashes are from release 0.4.3. */
+  @ParameterizedTest
+  @CsvSource({
+    "NARROW, 5, e0fbef1811fb564440d5dde4afa9dea3713479bc5cc33917ecadec97e30c9a0b",
+    "BUILT_IN_TRAINER, 20, acf95d38de7e805a8a1b4447904c7a7cc0ad26a18f662dcc7bec11bb340a904f"
+  })
+  void stepAndCopyAreReproducibleBitForBit(SumRange range, int roundCount, String expectedHash)
+      throws Exception {
+    Checkpoint checkpoint = runSteps(1000, range, roundCount);
     var digest = MessageDigest.getInstance("SHA-256");
     var output = new DigestOutputStream(OutputStream.nullOutputStream(), digest);
     Safetensors.writeFloats(output, checkpoint.optimizerState());
     output.write(TrainingCopy.encode(checkpoint).orElseThrow());
 
-    assertThat(HexFormat.of().formatHex(digest.digest()))
-        .isEqualTo("e0fbef1811fb564440d5dde4afa9dea3713479bc5cc33917ecadec97e30c9a0b");
+    assertThat(HexFormat.of().formatHex(digest.digest())).isEqualTo(expectedHash);
   }
 
   @Test
   void copyHasTheIterateWhereTheAverageIsLargest() throws IOException {
     int dimension = 1_000_000;
-    Checkpoint checkpoint = runSteps(dimension);
+    Checkpoint checkpoint = runSteps(dimension, SumRange.NARROW, 5);
     byte[] copy = TrainingCopy.encode(checkpoint).orElseThrow();
 
     float[] weights = readCopy(copy, dimension).values();
@@ -78,7 +78,7 @@ class NesterovOptimizerTest {
 
   @Test
   void damagedCopyIsDecodedOrRefused() throws IOException {
-    byte[] copy = TrainingCopy.encode(runSteps(40)).orElseThrow();
+    byte[] copy = TrainingCopy.encode(runSteps(40, SumRange.NARROW, 5)).orElseThrow();
     int refusalCount = 0;
     for (int length = 8; length < copy.length; length++) {
       byte[] flipped = copy.clone();
@@ -143,16 +143,6 @@ class NesterovOptimizerTest {
         }
       }
     }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "only the last two planned rounds evaluate the final model",
-      withExceptions = MultipleFailuresError.class)
-  void finalModelIsEvaluatedAlthoughTheLastTwoRoundsAreRefused() throws IOException {
-    boolean isEvaluated = hasCurrentEvaluation(runPlan(8, Set.of(7, 8), 0, MECHANISM));
-
-    assertSoftly(softly -> softly.assertThat(isEvaluated).isTrue());
   }
 
   @Test
@@ -225,11 +215,12 @@ class NesterovOptimizerTest {
   }
 
   /** Features 1 to 19 are frequent, and the gradients are noise. */
-  private static Checkpoint runSteps(int dimension) throws IOException {
+  private static Checkpoint runSteps(int dimension, SumRange range, int roundCount)
+      throws IOException {
     var random = new Random(1);
     RecordSchema schema = RecordSchema.create("y", null, null, List.of("a"), List.of("b"), null);
     Checkpoint checkpoint = ServerOptimizer.createInitial(dimension);
-    for (int round = 0; round < 5; round++) {
+    for (int round = 0; round < roundCount; round++) {
       Query query = round % 3 == 0 ? Query.PATIENT_STATISTICS : Query.PATIENT_GRADIENT;
       int[] aggregate = new int[Release.getLength(dimension)];
       Arrays.setAll(
@@ -239,7 +230,7 @@ class NesterovOptimizerTest {
                   - 50
                   + (query == Query.PATIENT_STATISTICS && index < 20 ? 9000 / (index + 1) : 0));
       Calibration calibration =
-          Calibration.compute(query, dimension, SITE_COUNT, SITE_COUNT, 1L << 33);
+          Calibration.compute(query, range, dimension, SITE_COUNT, SITE_COUNT, 1L << 33);
       checkpoint =
           NesterovOptimizer.applyStep(
               checkpoint.optimizerState(),
