@@ -44,7 +44,7 @@ cp "$NAREVA_MODEL" "$NAREVA_OUTPUT"
 FEDERATION_TEMPLATE = """\
 name = "timing"
 base_port = {base_port}
-privacy = {{ epsilon = 1, planned_rounds = {round_count} }}
+privacy = {{ unit = "hospital", epsilon = 1, planned_rounds = {round_count} }}
 national.replicas = 1
 model.optimizer = "averaging"
 records = {{ label = "label", categorical = ["unit"], numeric = ["stay"], code_lists = ["codes"] }}

@@ -60,8 +60,8 @@ class CalibrationForecastTest {
     Path file =
         Files.writeString(
             directory.resolve("federation.toml"),
-            "name = 'test'\nregions = [{ id = 'north', sites = %d }]\n%s"
-                .formatted(siteCount, settings));
+            "name = 'test'\nregions = [{ id = 'north', sites = %d }]\nprivacy.unit = 'hospital'\n%s%s"
+                .formatted(siteCount, settings.contains("planned_rounds") ? "" : "privacy.planned_rounds = 2160\n", settings));
     return runCommand("init", file, Files.createTempDirectory(directory, "federation"));
   }
 }

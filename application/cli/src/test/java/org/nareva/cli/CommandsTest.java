@@ -36,6 +36,8 @@ class CommandsTest {
             directory.resolve("f.toml"),
             """
             name = "test"
+            privacy.unit = "hospital"
+            privacy.planned_rounds = 2160
             model.dimension = 1000
             records = { label = "readmitted", categorical = ["ward"] }
             regions = [{ id = "north", sites = 8 }]

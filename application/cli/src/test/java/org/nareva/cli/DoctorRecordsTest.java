@@ -74,13 +74,14 @@ class DoctorRecordsTest {
     String text =
         """
         name = "test"
+        privacy.planned_rounds = 2160
         model.dimension = 1000
         records.label = "readmitted"
         records.numeric = ["stay"]
         %s
         regions = [{ id = "north", sites = [{ csv = "records" }, {}, {}, {}, {}, {}, {}, {}] }]
         """
-            .formatted(extraSettings);
+            .formatted(extraSettings.contains("unit") ? extraSettings : extraSettings + "\nprivacy.unit = 'hospital'");
     var file = FederationFile.load(Files.writeString(directory.resolve("f.toml"), text));
     return Provisioner.create(file, directory.resolve("nodes")).getNodeFile("north-site-0");
   }

@@ -22,6 +22,8 @@ class JvmCommandTest {
             directory.resolve("f.toml"),
             """
             name = "test"
+            privacy.unit = "hospital"
+            privacy.planned_rounds = 2160
             model.dimension = 9000000
             regions = [{ id = "north", sites = 8 }]
             """);

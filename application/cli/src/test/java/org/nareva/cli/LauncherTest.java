@@ -62,7 +62,7 @@ class LauncherTest {
         name = "test"
         record_count = 200
         model.dimension = 256
-        privacy = { epsilon = 8, planned_rounds = 2 }
+        privacy = { unit = "hospital", epsilon = 8, planned_rounds = 2 }
         regions = [{ id = "north", sites = 8 }]
         """;
     Path file = Files.writeString(directory.resolve("federation.toml"), text);

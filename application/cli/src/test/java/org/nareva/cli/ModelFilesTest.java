@@ -20,6 +20,8 @@ class ModelFilesTest {
   private static final String FEDERATION =
       """
       name = "test"
+      privacy.unit = "hospital"
+      privacy.planned_rounds = 2160
       model.dimension = 1000
       regions = [{ id = "north", sites = 8 }]
       [records]

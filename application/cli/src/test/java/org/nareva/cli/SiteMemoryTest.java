@@ -32,6 +32,8 @@ class SiteMemoryTest {
     String text =
         """
         name = "test"
+        privacy.unit = "hospital"
+        privacy.planned_rounds = 2160
         model.dimension = %d
         records = { label = "readmitted", code_lists = ["codes"] }
         regions = [{ id = "north", sites = [{ csv = "records.csv" }, {}, {}, {}, {}, {}, {}, {}] }]

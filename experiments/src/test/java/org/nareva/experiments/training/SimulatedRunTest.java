@@ -137,6 +137,7 @@ class SimulatedRunTest {
         directory.resolve("federation.toml"),
         """
         name = "test"
+        privacy.unit = "hospital"
         privacy.planned_rounds = %d
         model = { dimension = %d, optimizer = "%s" }
         regions = [{ id = "north", sites = %d }]

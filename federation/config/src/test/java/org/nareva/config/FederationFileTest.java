@@ -15,6 +15,7 @@ import org.nareva.privacy.Budget;
 
 class FederationFileTest {
   private static final String NAME = "name = 'test'\n";
+  private static final String PLAN = "privacy.unit = 'hospital'\nprivacy.planned_rounds = 2160\n";
   private static final String REGION = "\n[[regions]]\nid = 'north'\nsites = 41\n";
 
   @TempDir Path directory;
@@ -25,7 +26,7 @@ class FederationFileTest {
 
   @Test
   void appliesDefaults() throws IOException {
-    FederationFile federation = load(NAME + REGION);
+    FederationFile federation = load(NAME + PLAN + REGION);
     Settings settings = federation.settings();
 
     assertThat(settings.dimension()).isEqualTo(4_000_000);
@@ -40,21 +41,29 @@ class FederationFileTest {
   }
 
   @Test
-  void runningFederationGetsWideSumsOnlyOnRequest() throws IOException {
-    String text = NAME + "privacy.unit = 'patient'\n";
-    Settings wide = load(text + REGION).settings();
-    String narrowJson =
-        Mappers.JSON.writeValueAsString(
-            load(text + "privacy.wide_sums = false" + REGION).settings());
-    Settings narrow = Mappers.JSON.readValue(narrowJson, Settings.class);
+  void newFederationMustStateItsUnitAndRoundCount() throws IOException {
+    Settings running = load(NAME + PLAN + REGION).settings();
 
-    assertThat(narrowJson).doesNotContain("wide_sums");
-    assertThat(Mappers.JSON.writeValueAsString(wide)).contains("\"wide_sums\":true");
-    assertThat(readNextSettings(text, narrow)).isEqualTo(narrow).isNotEqualTo(wide);
-    assertThat(readNextSettings(text + "privacy.wide_sums = true", narrow)).isEqualTo(wide);
-    assertThat(readNextSettings(text, wide)).isEqualTo(wide);
-    assertThatThrownBy(() -> load(NAME + "privacy.wide_sums = true" + REGION))
-        .hasMessageContaining("privacy.wide_sums needs privacy.unit");
+    assertThatThrownBy(() -> load(NAME + "privacy.planned_rounds = 20" + REGION)).hasMessageContaining("unit is required");
+    assertThatThrownBy(() -> load(NAME + "privacy.unit = 'patient'" + REGION)).hasMessageContaining("planned_rounds is required");
+    assertThat(readNextSettings(NAME, running)).isEqualTo(running);
+  }
+
+  @Test
+  void onlyANewFederationEvaluatesByDefault() throws IOException {
+    String text =
+        NAME
+            + "privacy = { unit = 'patient', planned_rounds = 20 }\n"
+            + "records = { patient_id = 'id', label = 'y', numeric = ['x'] }\n";
+    Settings created = load(text + REGION).settings();
+    String storedJson =
+        Mappers.JSON.writeValueAsString(created).replaceFirst(",\"evaluation\":.*?\\}\\}", "").replace("newton", "nesterov");
+    Settings stored = Mappers.JSON.readValue(storedJson, Settings.class);
+
+    assertThat(created.records().evaluation().heldOutFraction()).isEqualTo(0.1);
+    assertThat(readNextSettings(text, created)).isEqualTo(created);
+    assertThat(stored.records().evaluation()).isNull();
+    assertThat(readNextSettings(text, stored)).isEqualTo(stored);
   }
 
   private Settings readNextSettings(String text, Settings previous) throws IOException {
@@ -70,7 +79,7 @@ class FederationFileTest {
             """
             name = "Clínica \\"A\\""
             model = { dimension = 1_000, clip_norm = 2, server_rate = 0.25 }
-            privacy = { epsilon = 8, delta = 1e-7, planned_rounds = 5, min_sites = 9, floor_fraction = 0.5 }
+            privacy = { unit = "hospital", epsilon = 8, delta = 1e-7, planned_rounds = 5, min_sites = 9, floor_fraction = 0.5 }
             training = { local_epochs = 4 }
             records = { label = "y", positive_values = [2], numeric = ["age"] }
             national.replicas = [{ host = "n.example", port = 9000, listen_host = "0.0.0.0" }]
@@ -157,7 +166,7 @@ class FederationFileTest {
           base_port = 65530                | port must be 1 to 65535
           """)
   void namesCauseOfInvalidKey(String line, String expectedMessage) {
-    assertThatThrownBy(() -> load(NAME + line + REGION))
+    assertThatThrownBy(() -> load(NAME + line + "\n" + (line.contains("planned_rounds") ? "privacy.unit = 'hospital'" : PLAN) + REGION))
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining(expectedMessage);
   }
@@ -177,14 +186,14 @@ class FederationFileTest {
           {id = 'a', sites = [{csv = 'a.csv'}]}         | add a [records] table
           """)
   void namesCauseOfInvalidRegion(String regions, String expectedMessage) {
-    assertThatThrownBy(() -> load(NAME + "regions = [" + regions + "]"))
+    assertThatThrownBy(() -> load(NAME + PLAN + "regions = [" + regions + "]"))
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining(expectedMessage);
   }
 
   @Test
   void acceptsRosterBelowItsFloor() throws IOException {
-    FederationFile file = load(NAME + "privacy.min_sites = 99\nregions = [{id = 'a', sites = 3}]");
+    FederationFile file = load(NAME + PLAN + "privacy.min_sites = 99\nregions = [{id = 'a', sites = 3}]");
 
     assertThat(
             Provisioner.create(file, directory.resolve("out"))

@@ -76,6 +76,8 @@ class ChangingRecordsTest {
     String text =
         """
         name = "test"
+        privacy.unit = "hospital"
+        privacy.planned_rounds = 2160
         model.dimension = 3000
         records = { label = "readmitted", numeric = ["stay"] }
         regions = [{ id = "region-0", sites = [{ csv = "%s" }, {}, {}, {}, {}, {}, {}, {}] }]

@@ -258,6 +258,8 @@ class StorageMonitorTest {
     String text =
         """
         name = "test"
+        privacy.unit = "hospital"
+        privacy.planned_rounds = 2160
         model = { dimension = 3000, optimizer = "averaging" }
         trainer = { command = ["true"], directory = ".", sandbox = "none" }
         regions = [{ id = "region-0", sites = 8 }]

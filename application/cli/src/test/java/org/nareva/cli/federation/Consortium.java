@@ -23,7 +23,7 @@ final class Consortium {
       """
       name = "enrolled"
       model.dimension = 3000
-      privacy = { epsilon = 8, planned_rounds = 2000, min_sites = 8 }
+      privacy = { unit = "hospital", epsilon = 8, planned_rounds = 2000, min_sites = 8 }
 
       [schedule]
       period = "500ms"

@@ -30,7 +30,7 @@ class RiskCalibrationTest {
     String text =
         """
         name = "test"
-        privacy = { epsilon = 10000, planned_rounds = 100, min_sites = 8 }
+        privacy = { unit = "hospital", epsilon = 10000, planned_rounds = 100, min_sites = 8 }
         schedule = { period = "0s", max_rounds = 4, start_paused = true }
         model.dimension = 1000
         records = { label = "readmitted", categorical = ["ward"] }

@@ -57,7 +57,7 @@ class PrivacyReportTest {
     String text =
         """
         name = "test"
-        privacy = { unit = "patient", min_sites = 8 }
+        privacy = { planned_rounds = 2160, unit = "patient", min_sites = 8 }
         model = { dimension = 1000, optimizer = "averaging", server_rate = 0.01 }
         regions = [{ id = "north", sites = 12 }]
         """;

@@ -92,6 +92,8 @@ class ValidationScoresTest {
             directory.resolve("federation.toml"),
             """
             name = "test"
+            privacy.unit = "hospital"
+            privacy.planned_rounds = 2160
             model.dimension = %d
             regions = [{ id = "north", sites = 8 }]
             records = { label = "label", categorical = ["ward"] }

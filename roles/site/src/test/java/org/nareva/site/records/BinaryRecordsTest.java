@@ -46,6 +46,8 @@ class BinaryRecordsTest {
     String text =
         """
         name = "test"
+        privacy.unit = "hospital"
+        privacy.planned_rounds = 2160
         model.dimension = 1000
         records = { label = "readmitted", numeric = ["stay"] }
         regions = [{ id = "north", sites = [{ csv = "records" }, {}, {}, {}, {}, {}, {}, {}] }]

@@ -54,6 +54,8 @@ class RecordsMonitorTest {
     String text =
         """
         name = "test"
+        privacy.unit = "hospital"
+        privacy.planned_rounds = 2160
         model.dimension = 1000
         records = { label = "readmitted", categorical = ["ward"], numeric = ["stay"] }
         regions = [{ id = "north", sites = [{ csv = "records.csv" }, {}, {}, {}, {}, {}, {}, {}] }]

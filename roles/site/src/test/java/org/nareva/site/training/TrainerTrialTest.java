@@ -49,6 +49,7 @@ class TrainerTrialTest {
     String text =
         """
         name = "test"
+        privacy.planned_rounds = 2160
         model.dimension = 1000
         privacy.unit = "patient"
         records = { label = "readmitted", patient_id = "patient", categorical = ["ward"], numeric = ["stay"] }
