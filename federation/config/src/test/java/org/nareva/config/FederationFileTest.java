@@ -134,7 +134,7 @@ class FederationFileTest {
 
   @Test
   void readsFileSavedOnWindows() throws IOException {
-    String text = NAME + REGION;
+    String text = NAME + PLAN + REGION;
 
     assertThat(load("\uFEFF" + text.replace("\n", "\r\n"))).isEqualTo(load(text));
   }

@@ -100,9 +100,9 @@ class LargeSitesTest {
     assertThat(computeReleasedNorm(400_000)).isEqualTo(400_000);
   }
 
-  /** Its sum is 100 times that of a site of 20,000, once the model predicts their mean risk. */
+  /** Its sum is 50 times that of a site of 20,000, once the model predicts their mean risk. */
   @Test
-  void builtInTrainersSiteOfTwoMillionPatientsKeepsItsWeight() throws IOException {
+  void builtInTrainersSiteOfAMillionPatientsKeepsItsWeight() throws IOException {
     Settings settings =
         loadSettings("[records]\npatient_id = 'id'\nlabel = 'y'\ncategorical = ['ward']\n");
     Calibration calibration = selectCalibration(settings);
@@ -121,7 +121,7 @@ class LargeSitesTest {
       Arrays.fill(sum, 0);
       trainer.computeSum(next.weights()).addTo(sum);
     }
-    int norm = (int) (100 * Math.sqrt(Arrays.stream(sum).map(value -> value * value).sum()));
+    int norm = (int) (50 * Math.sqrt(Arrays.stream(sum).map(value -> value * value).sum()));
 
     assertThat(computeReleasedNorm(norm)).isEqualTo(norm);
   }

@@ -57,7 +57,7 @@ class CsvFederationTest {
     String text =
         """
         name = "test"
-        privacy = { planned_rounds = 1000, min_sites = 8 }
+        privacy = { unit = "hospital", planned_rounds = 1000, min_sites = 8 }
         schedule = { period = "0s", start_paused = true }
         model.dimension = 1000
         records = { label = "readmitted", categorical = ["ward"], numeric = ["stay"] }

@@ -83,7 +83,7 @@ class PatientUnitTest {
           .containsPattern("stay = 99 .*too noisy");
       assertThat(fetchJson(federation, "/v1/models/latest/evaluation")).isEqualTo(report);
       JsonNode previous = fetchJson(federation, "/v1/models/" + (ROUND_COUNT - 1) + "/evaluation");
-      assertThat(previous.get("gradient_rounds_since").asInt()).isZero();
+      assertThat(previous.get("gradient_rounds_since").asInt()).isOne();
 
       assertThat(runCommand("doctor", consenting).out()).contains("the records resemble");
       Files.writeString(csv, "id,ward,stay,readmitted\n" + "1,ICU,72,0\n".repeat(200));

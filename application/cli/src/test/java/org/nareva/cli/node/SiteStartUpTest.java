@@ -44,6 +44,8 @@ class SiteStartUpTest {
             directory.resolve("f.toml"),
             """
             name = "test"
+            privacy.unit = "hospital"
+            privacy.planned_rounds = 2160
             model = { dimension = 1000, optimizer = "averaging" }
             records = { label = "readmitted", categorical = ["ward"] }
             regions = [{ id = "north", sites = [{ csv = "%s" }, {}, {}, {}, {}, {}, {}, {}] }]
@@ -81,6 +83,8 @@ class SiteStartUpTest {
             directory.resolve("f.toml"),
             """
             name = "test"
+            privacy.unit = "hospital"
+            privacy.planned_rounds = 2160
             model.dimension = 1000
             records = { label = "readmitted", categorical = ["ward"] }
             regions = [{ id = "north", sites = [{}, { csv = "records.csv" }, {}, {}, {}, {}, {}, {}] }]
@@ -113,6 +117,8 @@ class SiteStartUpTest {
             directory.resolve("f.toml"),
             """
             name = "test"
+            privacy.unit = "hospital"
+            privacy.planned_rounds = 2160
             model.dimension = 1000
             records = { label = "readmitted", categorical = ["ward"] }
             [[regions]]

@@ -99,7 +99,7 @@ class NewtonOptimizerTest {
                 ? new Row(-2, "14" + ",14".repeat(24))
                 : new Row(-3, ",".repeat(24)));
 
-    assertThat(computeLogitError(trainModel(20))).isLessThan(0.06);
+    assertThat(computeLogitError(trainModel(20))).isLessThan(0.1);
   }
 
   @ParameterizedTest

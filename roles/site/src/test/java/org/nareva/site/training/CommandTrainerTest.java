@@ -59,7 +59,7 @@ class CommandTrainerTest {
 
   @TempDir Path directory;
   private Path code;
-  private String extraSettings = "";
+  private String extraSettings = "privacy.unit = 'hospital'\n";
   private String program = "bash";
   private double siteWeight = 1;
   private String recordsPath = "records.csv";
@@ -610,6 +610,7 @@ class CommandTrainerTest {
     String toml =
         """
         name = "test"
+        privacy.planned_rounds = 2160
         model.initial = "code/initial"
         regions = [{ id = "north", sites = [{ csv = "%s", weight = %s }] }]
         [trainer]
