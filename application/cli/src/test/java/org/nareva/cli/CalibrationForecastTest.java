@@ -61,7 +61,10 @@ class CalibrationForecastTest {
         Files.writeString(
             directory.resolve("federation.toml"),
             "name = 'test'\nregions = [{ id = 'north', sites = %d }]\nprivacy.unit = 'hospital'\n%s%s"
-                .formatted(siteCount, settings.contains("planned_rounds") ? "" : "privacy.planned_rounds = 2160\n", settings));
+                .formatted(
+                    siteCount,
+                    settings.contains("planned_rounds") ? "" : "privacy.planned_rounds = 2160\n",
+                    settings));
     return runCommand("init", file, Files.createTempDirectory(directory, "federation"));
   }
 }

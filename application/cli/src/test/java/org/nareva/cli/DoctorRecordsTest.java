@@ -81,7 +81,10 @@ class DoctorRecordsTest {
         %s
         regions = [{ id = "north", sites = [{ csv = "records" }, {}, {}, {}, {}, {}, {}, {}] }]
         """
-            .formatted(extraSettings.contains("unit") ? extraSettings : extraSettings + "\nprivacy.unit = 'hospital'");
+            .formatted(
+                extraSettings.contains("unit")
+                    ? extraSettings
+                    : extraSettings + "\nprivacy.unit = 'hospital'");
     var file = FederationFile.load(Files.writeString(directory.resolve("f.toml"), text));
     return Provisioner.create(file, directory.resolve("nodes")).getNodeFile("north-site-0");
   }

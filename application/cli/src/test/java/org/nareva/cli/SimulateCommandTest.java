@@ -17,7 +17,8 @@ class SimulateCommandTest {
   @Test
   void patientUnitApproachesPooledTrainingWhereTheHospitalUnitDoesNot() throws IOException {
     JsonNode patient = simulateFile("privacy.unit = 'patient'", "--baselines").parseJson();
-    JsonNode hospital = simulateFile("privacy.unit = 'hospital'", "--max-dimension=1000").parseJson();
+    JsonNode hospital =
+        simulateFile("privacy.unit = 'hospital'", "--max-dimension=1000").parseJson();
 
     double auc = patient.get(11).get("auc").asDouble();
     assertThat(patient.get(13).get("model").asString()).isEqualTo("pooled");
@@ -36,7 +37,12 @@ class SimulateCommandTest {
         .contains("is not for privacy.unit");
     assertThat(simulateFile(unit + "model.optimizer = 'averaging'", option).err())
         .contains("server_rate is required");
-    assertThat(simulateFile(unit + "model.dimension = 40\nrecords = { patient_id = 'id', label = 'y', numeric = ['x'] }", option).err())
+    assertThat(
+            simulateFile(
+                    unit
+                        + "model.dimension = 40\nrecords = { patient_id = 'id', label = 'y', numeric = ['x'] }",
+                    option)
+                .err())
         .contains("40 is too small for 1 numeric columns");
   }
 

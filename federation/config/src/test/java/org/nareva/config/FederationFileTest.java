@@ -44,8 +44,10 @@ class FederationFileTest {
   void newFederationMustStateItsUnitAndRoundCount() throws IOException {
     Settings running = load(NAME + PLAN + REGION).settings();
 
-    assertThatThrownBy(() -> load(NAME + "privacy.planned_rounds = 20" + REGION)).hasMessageContaining("unit is required");
-    assertThatThrownBy(() -> load(NAME + "privacy.unit = 'patient'" + REGION)).hasMessageContaining("planned_rounds is required");
+    assertThatThrownBy(() -> load(NAME + "privacy.planned_rounds = 20" + REGION))
+        .hasMessageContaining("unit is required");
+    assertThatThrownBy(() -> load(NAME + "privacy.unit = 'patient'" + REGION))
+        .hasMessageContaining("planned_rounds is required");
     assertThat(readNextSettings(NAME, running)).isEqualTo(running);
   }
 
@@ -57,7 +59,10 @@ class FederationFileTest {
             + "records = { patient_id = 'id', label = 'y', numeric = ['x'] }\n";
     Settings created = load(text + REGION).settings();
     String storedJson =
-        Mappers.JSON.writeValueAsString(created).replaceFirst(",\"evaluation\":.*?\\}\\}", "").replace("newton", "nesterov");
+        Mappers.JSON
+            .writeValueAsString(created)
+            .replaceFirst(",\"evaluation\":.*?\\}\\}", "")
+            .replace("newton", "nesterov");
     Settings stored = Mappers.JSON.readValue(storedJson, Settings.class);
 
     assertThat(created.records().evaluation().heldOutFraction()).isEqualTo(0.1);
@@ -166,7 +171,14 @@ class FederationFileTest {
           base_port = 65530                | port must be 1 to 65535
           """)
   void namesCauseOfInvalidKey(String line, String expectedMessage) {
-    assertThatThrownBy(() -> load(NAME + line + "\n" + (line.contains("planned_rounds") ? "privacy.unit = 'hospital'" : PLAN) + REGION))
+    assertThatThrownBy(
+            () ->
+                load(
+                    NAME
+                        + line
+                        + "\n"
+                        + (line.contains("planned_rounds") ? "privacy.unit = 'hospital'" : PLAN)
+                        + REGION))
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining(expectedMessage);
   }
@@ -193,7 +205,8 @@ class FederationFileTest {
 
   @Test
   void acceptsRosterBelowItsFloor() throws IOException {
-    FederationFile file = load(NAME + PLAN + "privacy.min_sites = 99\nregions = [{id = 'a', sites = 3}]");
+    FederationFile file =
+        load(NAME + PLAN + "privacy.min_sites = 99\nregions = [{id = 'a', sites = 3}]");
 
     assertThat(
             Provisioner.create(file, directory.resolve("out"))
