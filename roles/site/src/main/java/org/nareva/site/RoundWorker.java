@@ -128,10 +128,7 @@ final class RoundWorker implements Runnable {
       switch (stateMachine.decideAction(site.ledger().getState(), view, progress)) {
         case SiteAction.Adopt adopt -> adoptHeader(adopt.header());
         case SiteAction.Download download -> downloadModel(download.model());
-        case SiteAction.AwaitSpec _ -> {
-          site.updateCheckIn();
-          site.subscription().awaitView(next -> RoundSubscription.isLater(next, view));
-        }
+        case SiteAction.AwaitSpec _ -> { if (!site.trialUpload().awaitFirstTrial()) { site.updateCheckIn(); site.subscription().awaitView(next -> RoundSubscription.isLater(next, view)); } }
         case SiteAction.Draw draw -> {
           try {
             drawRelease(draw);
@@ -231,9 +228,11 @@ final class RoundWorker implements Runnable {
    */
   private boolean awaitPermission(ScheduledRelease release, Optional<FileStamp> recordsStamp)
       throws InterruptedException {
-    while (true) {
-      checkInterrupt();
-      if (isRoundClosed()) {
+    var _ = site.trialUpload().awaitFirstTrial();
+    if (site.trialUpload().isPending(site.ledger().getLastKnownState())) {
+      throw new RefusedException(SiteStateMachine.TRIAL_PENDING_REFUSAL);
+    }
+    while (true) { checkInterrupt(); if (isRoundClosed()) {
         return false;
       }
       requireUnchangedConditions(recordsStamp);

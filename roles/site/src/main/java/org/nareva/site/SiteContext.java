@@ -66,8 +66,7 @@ record SiteContext(
   /** Tells the region whether the site would draw a release for the next spec. */
   void updateCheckIn() throws IOException {
     CheckIn checkIn =
-        isLedgerReconciled()
-            ? createStateMachine().createCheckIn(ledger.getState(), createProgress(Long.MAX_VALUE))
+        isLedgerReconciled() && !trialUpload.isPending(ledger.getState()) ? createStateMachine().createCheckIn(ledger.getState(), createProgress(Long.MAX_VALUE))
             : CheckIn.getDefaultInstance();
     long deliveredRound = ledger.getDeliveredRound();
     SiteBudget budget = createBudgetReport();
@@ -111,7 +110,7 @@ record SiteContext(
     if (retrial.findRunningThread().isPresent()) {
       return Readiness.TRAINER_FAILED;
     }
-    if (trialUpload.isPending(ledger.getLastKnownState())) {
+    if (trialUpload.isOverdue(ledger.getLastKnownState())) {
       return Readiness.TRIAL_UPLOAD_PENDING;
     }
     Settings settings = config.getRoster().getSettings();

@@ -18,32 +18,47 @@ import org.slf4j.LoggerFactory;
 final class TrialUpload {
   private static final Logger LOGGER = LoggerFactory.getLogger(TrialUpload.class);
 
-  /** A trial on a working link usually ends within this time, so that the site misses no round. */
-  private static final Duration FIRST_TRIAL_WAIT = Duration.ofSeconds(1);
+  /** For this long, the site trains beside its first trial, so that a dropout misses no further round. */
+  private static final Duration FIRST_TRIAL_WAIT = Duration.ofSeconds(10);
 
-  /** The round of the last release before the last trial that passed. */
+/** The round of the last release before the last trial that passed. */
   private volatile long passedRound;
 
   private volatile @Nullable Thread thread;
+
+/** Completes when the first trial has ended, or its wait. */
+private volatile CompletableFuture<Boolean> firstTrial = CompletableFuture.completedFuture(true);
 
   boolean isPending(LedgerState ledger) {
     return SiteStateMachine.needsTrialUpload(ledger, passedRound);
   }
 
+  /** Returns whether a pending trial is no longer worth waiting for in a round. */
+  boolean isOverdue(LedgerState ledger) {
+    return firstTrial.isDone() && isPending(ledger);
+  }
+
+  /** Returns false at once unless the first trial is running. Otherwise waits for it. */
+  boolean awaitFirstTrial() throws InterruptedException {
+    try {
+      return !firstTrial.isDone() && firstTrial.get();
+    } catch (ExecutionException failure) {
+      throw new IllegalStateException("firstTrial never fails", failure);
+    }
+  }
+
   /** Starts the trials if they are pending, once the last release can get no receipt any more. */
-  void startIfPending(SiteContext site) throws InterruptedException {
-    LedgerState ledger = site.ledger().getLastKnownState();
+  void startIfPending(SiteContext site) { LedgerState ledger = site.ledger().getLastKnownState();
     LedgerEntry entry = ledger.lastEntry();
     if (entry != null
         && findRunningThread().isEmpty()
         && isPending(ledger)
         && SiteStateMachine.isClosed(ledger.getLastRound(), site.subscription().getView())) {
-      Thread started =
-          Thread.ofVirtual()
+      firstTrial = new CompletableFuture<Boolean>().completeOnTimeout(true, FIRST_TRIAL_WAIT.toNanos(), TimeUnit.NANOSECONDS);
+thread = Thread.ofVirtual()
               .name(site.config().getSelf().id() + "-trial-upload")
               .start(() -> runTrials(site, entry.getHeader()));
-      thread = started;
-      started.join(FIRST_TRIAL_WAIT);
+      
     }
   }
 
@@ -62,8 +77,9 @@ final class TrialUpload {
         if (site.upstream().uploadTrial(Math.max(1, header.getPayload().getSize()), timeout)) {
           LOGGER.info("{} passed its trial upload, and checks in again", header.getSiteId());
           passedRound = header.getRound();
-          return;
-        }
+}
+firstTrial.complete(true);
+if (!isPending(site.ledger().getLastKnownState())) { return; }
         Thread.sleep(settings.schedule().getTrialInterval());
       }
     } catch (InterruptedException _) {

@@ -36,7 +36,7 @@ final class FakeRegion implements Upstream {
   enum Stall {
     NONE,
     MID_DOWNLOAD,
-    BEFORE_GRANT,
+    MID_TRIAL, BEFORE_GRANT,
     MID_UPLOAD,
     BEFORE_RECEIPT
   }
@@ -162,8 +162,7 @@ final class FakeRegion implements Upstream {
   }
 
   @Override
-  public boolean uploadTrial(long size, Duration timeout) {
-    trialSizes.add(size);
+  public synchronized boolean uploadTrial(long size, Duration timeout) throws InterruptedException { trialSizes.add(size); blockAt(Stall.MID_TRIAL);
     return passesTrials;
   }
 

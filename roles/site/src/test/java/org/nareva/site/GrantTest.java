@@ -116,7 +116,25 @@ class GrantTest {
   }
 
   @Test
-  void receiptRestartsTheCountOfWastedReleases() throws Exception {
+  void trainsBesideItsFirstTrialAndPaysAfterIt() throws Exception {
+    wasteRelease(1);
+    region.passesTrials = false;
+    wasteRelease(2);
+    site.stopSite();
+    region.passesTrials = true;
+    region.setStall(FakeRegion.Stall.MID_TRIAL);
+    site.startSite();
+
+    site.publishView(3, Phase.PHASE_COLLECTING);
+    site.awaitEvent(SiteEvent.ReleaseDrawn.class);
+    region.awaitGrantRequests(3);
+    assertThat(site.readLedger()).hasSize(2);
+    region.setStall(FakeRegion.Stall.NONE);
+
+    assertThat(site.awaitOutcome()).isInstanceOf(SiteEvent.Delivered.class);
+  }
+
+  @Test void receiptRestartsTheCountOfWastedReleases() throws Exception {
     wasteRelease(1);
     site.completeRound(2);
 

@@ -20,7 +20,7 @@ final class RoundKeyMonitor {
   /** A holder that restarts loses its key. */
   private static final Duration MIN_REFRESH_INTERVAL = Duration.ofMillis(500);
 
-  private static final Duration MAX_REFRESH_INTERVAL = Duration.ofSeconds(3);
+  private static final Duration MAX_REFRESH_INTERVAL = Duration.ofSeconds(1);
 
   /** An older report predates a stall or a recovery of this leader. */
   private static final Duration REPORT_VALIDITY = Duration.ofSeconds(10);

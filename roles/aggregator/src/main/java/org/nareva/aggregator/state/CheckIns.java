@@ -47,6 +47,22 @@ final class CheckIns {
     return new Liveness(reports, regions.silentIds(), regions.absentIds());
   }
 
+  /**
+   * Returns {@code regions} without the sites of each region that lacked its 8 in the last two
+   * rounds, if the others have {@code minSites}. Such a region still gets the spec. But a site that
+   * checks in and never delivers must not keep the floor out of the other regions' reach.
+   */
+  static Liveness discountSmallRegions(Liveness regions, List<RoundResult> results, int minSites) {
+    Predicate<String> wasTooSmall =
+        id -> results.size() >= 2 && results.reversed().stream().limit(2).allMatch(result ->
+            result.getRefusedChildrenOrDefault(id, Refusal.getDefaultInstance()).getReason() == Reason.REGION_TOO_SMALL);
+    Map<String, ChildReport> reports = new HashMap<>(regions.reports());
+    reports.replaceAll((id, report) -> wasTooSmall.test(id) && report.hasCheckIn()
+        ? report.toBuilder().setCheckIn(report.getCheckIn().toBuilder().clearSiteCount()).build() : report);
+    int siteCount = reports.values().stream().mapToInt(report -> countWillingSites(report.getCheckIn(), minSites)).filter(count -> count >= Roster.MIN_REGION_SITES).sum();
+    return siteCount >= minSites ? new Liveness(reports, regions.silentIds(), regions.absentIds()) : regions;
+  }
+
   /** Adds the check-in of one willing {@code site} to that of its {@code region}. */
   static void addSite(CheckIn.Builder region, CheckIn site) {
     region.setSiteCount(region.getSiteCount() + 1);

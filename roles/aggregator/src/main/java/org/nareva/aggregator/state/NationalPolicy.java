@@ -56,11 +56,11 @@ public final class NationalPolicy {
       return clock.hasElapsed(inPhaseSinceNanos, duration);
     }
 
-    Inputs dropStaleCheckIns(GroupState state) {
+    Inputs keepReliableCheckIns(GroupState state) {
       return state.getRecentRoundsCount() == 0
           ? this
           : replaceLiveness(
-              CheckIns.dropStaleCheckIns(liveness, state.getRecentRoundsList().getLast()));
+              CheckIns.discountSmallRegions(CheckIns.dropStaleCheckIns(liveness, state.getRecentRoundsList().getLast()), state.getRecentRoundsList(), roster.getSettings().minSites()));
     }
 
     private Inputs replaceLiveness(Liveness regions) {
@@ -85,7 +85,7 @@ public final class NationalPolicy {
     switch (round.getPhase()) {
       case PHASE_OPEN -> {
         actions.add(new Action.CollectKeys(round.getNumber()));
-        command = decideOpenRound(state, inputs.dropStaleCheckIns(state));
+        command = decideOpenRound(state, inputs.keepReliableCheckIns(state));
       }
       case PHASE_COLLECTING, PHASE_DEADLINE_PASSED -> {
         actions.add(new Action.ConfirmKeys(round.getNumber()));
@@ -145,7 +145,7 @@ public final class NationalPolicy {
         (previous.getNumber() == 0 || previous.getRosterVersion() == round.getRosterVersion())
             && previous.getBarredSitesList().equals(round.getBarredSitesList())
             && previous.getSuspendedSitesMap().equals(round.getSuspendedSitesMap());
-    Inputs current = inputs.dropStaleCheckIns(state);
+    Inputs current = inputs.keepReliableCheckIns(state);
     return hasSameTerms && hasAllCheckIns(round, previous.getNumber(), current)
         ? createSpec(opened, Rounds.parseSpec(previous), current)
             .map(spec -> Commands.attachSpec(open, spec))
