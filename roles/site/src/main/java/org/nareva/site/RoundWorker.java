@@ -128,7 +128,12 @@ final class RoundWorker implements Runnable {
       switch (stateMachine.decideAction(site.ledger().getState(), view, progress)) {
         case SiteAction.Adopt adopt -> adoptHeader(adopt.header());
         case SiteAction.Download download -> downloadModel(download.model());
-        case SiteAction.AwaitSpec _ -> { if (!site.trialUpload().awaitFirstTrial()) { site.updateCheckIn(); site.subscription().awaitView(next -> RoundSubscription.isLater(next, view)); } }
+        case SiteAction.AwaitSpec _ -> {
+          if (!site.trialUpload().awaitFirstTrial()) {
+            site.updateCheckIn();
+            site.subscription().awaitView(next -> RoundSubscription.isLater(next, view));
+          }
+        }
         case SiteAction.Draw draw -> {
           try {
             drawRelease(draw);
@@ -232,7 +237,9 @@ final class RoundWorker implements Runnable {
     if (site.trialUpload().isPending(site.ledger().getLastKnownState())) {
       throw new RefusedException(SiteStateMachine.TRIAL_PENDING_REFUSAL);
     }
-    while (true) { checkInterrupt(); if (isRoundClosed()) {
+    while (true) {
+      checkInterrupt();
+      if (isRoundClosed()) {
         return false;
       }
       requireUnchangedConditions(recordsStamp);

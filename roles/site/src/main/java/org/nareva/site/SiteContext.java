@@ -66,7 +66,8 @@ record SiteContext(
   /** Tells the region whether the site would draw a release for the next spec. */
   void updateCheckIn() throws IOException {
     CheckIn checkIn =
-        isLedgerReconciled() && !trialUpload.isPending(ledger.getState()) ? createStateMachine().createCheckIn(ledger.getState(), createProgress(Long.MAX_VALUE))
+        isLedgerReconciled() && !trialUpload.isPending(ledger.getState())
+            ? createStateMachine().createCheckIn(ledger.getState(), createProgress(Long.MAX_VALUE))
             : CheckIn.getDefaultInstance();
     long deliveredRound = ledger.getDeliveredRound();
     SiteBudget budget = createBudgetReport();

@@ -46,9 +46,12 @@ public final class SiteStateMachine {
       RefusedException.createRefusal(
           Reason.POLICY_VIOLATION, "policy.toml has become stricter or invalid; restart the site");
 
-  static final Refusal TRIAL_PENDING_REFUSAL = RefusedException.createRefusal(Reason.TRIAL_UPLOAD_PENDING, "the last 2 paid releases got no receipt, and no trial upload has passed since");
+  static final Refusal TRIAL_PENDING_REFUSAL =
+      RefusedException.createRefusal(
+          Reason.TRIAL_UPLOAD_PENDING,
+          "the last 2 paid releases got no receipt, and no trial upload has passed since");
 
-private final String siteId;
+  private final String siteId;
   private final Roster roster;
   private final int minSites;
   private final Budget budget;
@@ -227,7 +230,7 @@ private final String siteId;
               Reason.REASON_UNSPECIFIED,
               "the site's trainer has not passed a trial since it failed");
       case TRIAL_UPLOAD_PENDING -> throw new RefusedException(TRIAL_PENDING_REFUSAL);
-case STORAGE_UNAVAILABLE ->
+      case STORAGE_UNAVAILABLE ->
           throw new RefusedException(
               Reason.STORAGE_FAILURE, "the site's data directory is full or not writable");
       case POLICY_OUTDATED -> throw new RefusedException(POLICY_OUTDATED_REFUSAL);

@@ -2,6 +2,9 @@ package org.nareva.site;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nareva.config.Settings;
 import org.nareva.protocol.v1.Header;
@@ -18,16 +21,19 @@ import org.slf4j.LoggerFactory;
 final class TrialUpload {
   private static final Logger LOGGER = LoggerFactory.getLogger(TrialUpload.class);
 
-  /** For this long, the site trains beside its first trial, so that a dropout misses no further round. */
+  /**
+   * For this long, the site trains beside its first trial, so that a dropout misses no further
+   * round.
+   */
   private static final Duration FIRST_TRIAL_WAIT = Duration.ofSeconds(10);
 
-/** The round of the last release before the last trial that passed. */
+  /** The round of the last release before the last trial that passed. */
   private volatile long passedRound;
 
   private volatile @Nullable Thread thread;
 
-/** Completes when the first trial has ended, or its wait. */
-private volatile CompletableFuture<Boolean> firstTrial = CompletableFuture.completedFuture(true);
+  /** Completes when the first trial has ended, or its wait. */
+  private volatile CompletableFuture<Boolean> firstTrial = CompletableFuture.completedFuture(true);
 
   boolean isPending(LedgerState ledger) {
     return SiteStateMachine.needsTrialUpload(ledger, passedRound);
@@ -48,17 +54,20 @@ private volatile CompletableFuture<Boolean> firstTrial = CompletableFuture.compl
   }
 
   /** Starts the trials if they are pending, once the last release can get no receipt any more. */
-  void startIfPending(SiteContext site) { LedgerState ledger = site.ledger().getLastKnownState();
+  void startIfPending(SiteContext site) {
+    LedgerState ledger = site.ledger().getLastKnownState();
     LedgerEntry entry = ledger.lastEntry();
     if (entry != null
         && findRunningThread().isEmpty()
         && isPending(ledger)
         && SiteStateMachine.isClosed(ledger.getLastRound(), site.subscription().getView())) {
-      firstTrial = new CompletableFuture<Boolean>().completeOnTimeout(true, FIRST_TRIAL_WAIT.toNanos(), TimeUnit.NANOSECONDS);
-thread = Thread.ofVirtual()
+      firstTrial =
+          new CompletableFuture<Boolean>()
+              .completeOnTimeout(true, FIRST_TRIAL_WAIT.toNanos(), TimeUnit.NANOSECONDS);
+      thread =
+          Thread.ofVirtual()
               .name(site.config().getSelf().id() + "-trial-upload")
               .start(() -> runTrials(site, entry.getHeader()));
-      
     }
   }
 
@@ -77,9 +86,11 @@ thread = Thread.ofVirtual()
         if (site.upstream().uploadTrial(Math.max(1, header.getPayload().getSize()), timeout)) {
           LOGGER.info("{} passed its trial upload, and checks in again", header.getSiteId());
           passedRound = header.getRound();
-}
-firstTrial.complete(true);
-if (!isPending(site.ledger().getLastKnownState())) { return; }
+        }
+        firstTrial.complete(true);
+        if (!isPending(site.ledger().getLastKnownState())) {
+          return;
+        }
         Thread.sleep(settings.schedule().getTrialInterval());
       }
     } catch (InterruptedException _) {

@@ -36,7 +36,8 @@ final class FakeRegion implements Upstream {
   enum Stall {
     NONE,
     MID_DOWNLOAD,
-    MID_TRIAL, BEFORE_GRANT,
+    MID_TRIAL,
+    BEFORE_GRANT,
     MID_UPLOAD,
     BEFORE_RECEIPT
   }
@@ -162,7 +163,9 @@ final class FakeRegion implements Upstream {
   }
 
   @Override
-  public synchronized boolean uploadTrial(long size, Duration timeout) throws InterruptedException { trialSizes.add(size); blockAt(Stall.MID_TRIAL);
+  public synchronized boolean uploadTrial(long size, Duration timeout) throws InterruptedException {
+    trialSizes.add(size);
+    blockAt(Stall.MID_TRIAL);
     return passesTrials;
   }
 

@@ -134,7 +134,8 @@ class GrantTest {
     assertThat(site.awaitOutcome()).isInstanceOf(SiteEvent.Delivered.class);
   }
 
-  @Test void receiptRestartsTheCountOfWastedReleases() throws Exception {
+  @Test
+  void receiptRestartsTheCountOfWastedReleases() throws Exception {
     wasteRelease(1);
     site.completeRound(2);
 

@@ -1,13 +1,17 @@
 package org.nareva.aggregator.state;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import org.nareva.config.Roster;
 import org.nareva.config.Settings;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.RoundResult;
 
 /** Counts a checked-in site only under a floor that its own policy accepts. */
@@ -54,13 +58,32 @@ final class CheckIns {
    */
   static Liveness discountSmallRegions(Liveness regions, List<RoundResult> results, int minSites) {
     Predicate<String> wasTooSmall =
-        id -> results.size() >= 2 && results.reversed().stream().limit(2).allMatch(result ->
-            result.getRefusedChildrenOrDefault(id, Refusal.getDefaultInstance()).getReason() == Reason.REGION_TOO_SMALL);
+        id ->
+            results.size() >= 2
+                && results.reversed().stream()
+                    .limit(2)
+                    .allMatch(
+                        result ->
+                            result
+                                    .getRefusedChildrenOrDefault(id, Refusal.getDefaultInstance())
+                                    .getReason()
+                                == Reason.REGION_TOO_SMALL);
     Map<String, ChildReport> reports = new HashMap<>(regions.reports());
-    reports.replaceAll((id, report) -> wasTooSmall.test(id) && report.hasCheckIn()
-        ? report.toBuilder().setCheckIn(report.getCheckIn().toBuilder().clearSiteCount()).build() : report);
-    int siteCount = reports.values().stream().mapToInt(report -> countWillingSites(report.getCheckIn(), minSites)).filter(count -> count >= Roster.MIN_REGION_SITES).sum();
-    return siteCount >= minSites ? new Liveness(reports, regions.silentIds(), regions.absentIds()) : regions;
+    reports.replaceAll(
+        (id, report) ->
+            wasTooSmall.test(id) && report.hasCheckIn()
+                ? report.toBuilder()
+                    .setCheckIn(report.getCheckIn().toBuilder().clearSiteCount())
+                    .build()
+                : report);
+    int siteCount =
+        reports.values().stream()
+            .mapToInt(report -> countWillingSites(report.getCheckIn(), minSites))
+            .filter(count -> count >= Roster.MIN_REGION_SITES)
+            .sum();
+    return siteCount >= minSites
+        ? new Liveness(reports, regions.silentIds(), regions.absentIds())
+        : regions;
   }
 
   /** Adds the check-in of one willing {@code site} to that of its {@code region}. */

@@ -60,7 +60,10 @@ public final class NationalPolicy {
       return state.getRecentRoundsCount() == 0
           ? this
           : replaceLiveness(
-              CheckIns.discountSmallRegions(CheckIns.dropStaleCheckIns(liveness, state.getRecentRoundsList().getLast()), state.getRecentRoundsList(), roster.getSettings().minSites()));
+              CheckIns.discountSmallRegions(
+                  CheckIns.dropStaleCheckIns(liveness, state.getRecentRoundsList().getLast()),
+                  state.getRecentRoundsList(),
+                  roster.getSettings().minSites()));
     }
 
     private Inputs replaceLiveness(Liveness regions) {
