@@ -17,6 +17,7 @@ import org.nareva.keyholder.checkpoint.CheckpointFile;
 import org.nareva.keyholder.checkpoint.CheckpointSection;
 import org.nareva.keyholder.checkpoint.CheckpointService;
 import org.nareva.keyholder.checkpoint.HolderCheckpoint;
+import org.nareva.keyholder.checkpoint.WatermarkSection;
 import org.nareva.transport.RpcServer;
 
 /** A running key holder. It stores no secret, so closing it loses the round in progress. */
@@ -52,7 +53,7 @@ public final class KeyHolderNode implements AutoCloseable {
             rounds.applyEvent(
                 event, config.getRoster().getSettings().schedule(), System.nanoTime());
     Path marker = FirstStartMarker.getFile(config.getFile());
-    List<CheckpointSection> sections = List.of();
+    List<CheckpointSection> sections = List.of(new WatermarkSection());
     var checkpoint =
         new HolderCheckpoint(
             new CheckpointFile(config.getDataDirectory()),
@@ -64,6 +65,7 @@ public final class KeyHolderNode implements AutoCloseable {
     List<BindableService> services =
         List.of(
             service,
+            WatermarkSection.createService(checkpoint),
             new CheckpointService(checkpoint, () -> FirstStartMarker.deleteMarker(marker)));
     return new KeyHolderNode(
         RpcServer.start(config, services, interceptors), service.drain, checkpoint, rounds);

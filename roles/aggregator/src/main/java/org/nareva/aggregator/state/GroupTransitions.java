@@ -63,7 +63,7 @@ public final class GroupTransitions {
       case SET_SPEC ->
           ChildTransitions.recordCheckIns(setSpec(state, round, command.getSetSpec()), command);
       case GRANT -> ChildTransitions.assignGrant(state, command);
-      case RECORD_RECEIPTS -> ChildTransitions.recordReceipts(state, command);
+      case RECORD_RECEIPTS -> WatermarkTransitions.recordReceipts(state, command);
       case RESERVE -> ChildTransitions.reserveOffer(tier, state, command);
       case RECORD_HEADERS -> SpendTransitions.recordHeaders(state, command.getRecordHeaders());
       case RECORD_LOST_ROUNDS ->
@@ -84,6 +84,11 @@ public final class GroupTransitions {
       case REFUSE -> refuseRound(tier, state, round, command.getRefuse());
       case BAR_SITE -> barSite(state, command.getBarSite());
       case SUSPEND_SITE -> Suspensions.suspendSite(state, round, command.getSuspendSite());
+      case UPDATE_WATERMARK ->
+          WatermarkTransitions.updateRegister(
+              state, command.getChildId(), command.getUpdateWatermark());
+      case RECORD_LOSS_EPOCH ->
+          WatermarkTransitions.recordLoss(state, command.getRecordLossEpoch());
       case CONTROL -> OperatorTransitions.applyControl(state, command.getControl());
       case PUBLISH_MODEL -> OperatorTransitions.publishModel(state, command.getPublishModel());
       case ADD_ROSTER -> Rosters.addRoster(state, command.getAddRoster());

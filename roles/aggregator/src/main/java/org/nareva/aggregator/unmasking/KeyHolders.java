@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ClientCalls;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,6 +26,7 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.nareva.aggregator.state.ShareVerdict;
+import org.nareva.aggregator.state.WatermarkTransitions;
 import org.nareva.client.RosterRecovery;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
@@ -44,6 +46,8 @@ import org.nareva.protocol.v1.RoundKeyRequest;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.ShareDelivery;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.WatermarkRegister;
+import org.nareva.protocol.v1.WatermarkRegistersGrpc;
 import org.nareva.transport.Channels;
 import org.nareva.transport.Refusals;
 
@@ -135,6 +139,27 @@ public final class KeyHolders implements AutoCloseable {
               ? sendRoster(holder, roster)
               : status;
         });
+  }
+
+  /** Returns the replies, as soon as 5 holders have accepted {@code request} or all have ended. */
+  public List<WatermarkRegister> updateRegisters(WatermarkRegister request)
+      throws InterruptedException {
+    List<Member> holders = config.getRoster().getKeyHolders();
+    return callAll(
+        holders.size(),
+        replies ->
+            WatermarkTransitions.selectGrants(request, replies).size() >= Roster.KEY_THRESHOLD,
+        Duration.ZERO,
+        index ->
+            call(
+                holders.get(index),
+                KEY_TIMEOUT,
+                stub ->
+                    ClientCalls.blockingUnaryCall(
+                        stub.getChannel(),
+                        WatermarkRegistersGrpc.getUpdateRegisterMethod(),
+                        stub.getCallOptions(),
+                        request)));
   }
 
   /** Sends {@code report} to every holder, and returns the replies by holder id. */
