@@ -33,7 +33,7 @@ public final class NationalTally {
   /** The sites in accepted summaries. */
   private final int deliveredCount;
 
-  /** The regions that have neither delivered nor dropped out. A count below 8 is 0. */
+  /** The regions that have neither delivered nor dropped out. */
   private final Map<String, RegionProgress> pendingRegions = new HashMap<>();
 
   /** Whether any site may have paid, as far as the national leader knows. */
@@ -52,8 +52,8 @@ public final class NationalTally {
     deliveredCount = Rounds.countAcceptedSites(round);
     for (Child region : round.getChildrenList()) {
       ChildReport report = inputs.liveness().getReport(region.getId());
-      boolean hasDeclined = report.getFinishedRound() == roundNumber && report.hasRefusal();
-      if (Rounds.isUndecided(region) && !hasDeclined) {
+
+      if (Rounds.isUndecided(region)) {
         pendingRegions.put(region.getId(), readProgress(region, report, roundNumber));
       }
     }
@@ -145,26 +145,31 @@ public final class NationalTally {
     return deliveredCount + pendingRegions.values().stream().mapToInt(counter).sum();
   }
 
-  /** A region without a report for the round may still deliver all its sites, but has none now. */
+  /**
+   * A region has no usable site without 8 of them, a report for the round, and working disks. One
+   * that can no longer reach 8 keeps its upper bound until its refusal, which names the cause.
+   */
   private static RegionProgress readProgress(Child region, ChildReport report, long roundNumber) {
     int maxCount =
         region.hasOffer() ? region.getOffer().getHeadersCount() : region.getRosterSiteCount();
-    IntUnaryOperator limit =
-        count -> count < Roster.MIN_REGION_SITES ? 0 : Math.min(count, maxCount);
-    RegionProgress reported = report.getProgress();
-    if (reported.getRound() != roundNumber) {
-      return RegionProgress.newBuilder()
-          .setPresentSiteCount(maxCount)
-          .setPossibleSiteCount(maxCount)
-          .build();
-    }
-    IntUnaryOperator limitUsable = report.getHasBlockedDisk() ? _ -> 0 : limit;
-    return reported.toBuilder()
-        .setAcceptedSiteCount(limitUsable.applyAsInt(reported.getAcceptedSiteCount()))
-        .setBuiltSiteCount(limitUsable.applyAsInt(reported.getBuiltSiteCount()))
-        .setLiveSiteCount(limitUsable.applyAsInt(reported.getLiveSiteCount()))
-        .setPresentSiteCount(limit.applyAsInt(reported.getPresentSiteCount()))
-        .setPossibleSiteCount(limit.applyAsInt(reported.getPossibleSiteCount()))
+    boolean hasDeclined = report.getFinishedRound() == roundNumber && report.hasRefusal();
+    RegionProgress reported =
+        report.getProgress().getRound() == roundNumber && !hasDeclined
+            ? report.getProgress()
+            : RegionProgress.getDefaultInstance();
+    IntUnaryOperator countUsable =
+        count ->
+            count < Roster.MIN_REGION_SITES || report.getHasBlockedDisk()
+                ? 0
+                : Math.min(count, maxCount);
+    IntUnaryOperator countPossible =
+        count -> count < Roster.MIN_REGION_SITES ? maxCount : Math.min(count, maxCount);
+    return RegionProgress.newBuilder()
+        .setAcceptedSiteCount(countUsable.applyAsInt(reported.getAcceptedSiteCount()))
+        .setBuiltSiteCount(countUsable.applyAsInt(reported.getBuiltSiteCount()))
+        .setLiveSiteCount(countUsable.applyAsInt(reported.getLiveSiteCount()))
+        .setPresentSiteCount(countPossible.applyAsInt(reported.getPresentSiteCount()))
+        .setPossibleSiteCount(countPossible.applyAsInt(reported.getPossibleSiteCount()))
         .build();
   }
 }
