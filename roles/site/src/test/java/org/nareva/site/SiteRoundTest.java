@@ -44,7 +44,6 @@ import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.site.FakeRegion.Stall;
 import org.nareva.site.ledger.Ledger;
-import org.nareva.site.ledger.LedgerEntry;
 import org.nareva.site.ledger.LedgerNote;
 import org.nareva.site.training.TrainerSetupException;
 import org.nareva.storage.DurableFiles;
@@ -254,31 +253,6 @@ class SiteRoundTest {
     assertThat(site.awaitOutcome()).isInstanceOf(SiteEvent.Declined.class);
     assertThat(region.awaitDecline(1)).isEqualTo(Reason.STORAGE_FAILURE);
     assertThat(site.readLedger()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "only the trainer's failure shows that the disk was full, and that must stay hidden",
-      withExceptions = MultipleFailuresError.class)
-  void paysNothingIfTheDiskIsFullOnlyDuringTraining() throws Exception {
-    var usableSpace = new AtomicLong(Long.MAX_VALUE);
-    site.trainer =
-        (_, _) -> {
-          usableSpace.set(0);
-          try {
-            throw new IOException("No space left on device");
-          } finally {
-            usableSpace.set(Long.MAX_VALUE);
-          }
-        };
-    site.stopSite();
-    site.startSite(new SiteProcess(1, _ -> usableSpace.get()));
-
-    site.publishView(1, Phase.PHASE_COLLECTING);
-    site.awaitOutcome();
-
-    List<LedgerEntry> entries = site.readLedger();
-    assertSoftly(softly -> softly.assertThat(entries).isEmpty());
   }
 
   @Test

@@ -78,6 +78,7 @@ class AuthorizationTest {
             List.of("operator", "national-0"),
             operatorMethods);
     try (var federation = new InProcessFederation(directory, List.of(8, 8), 1, 1)) {
+      federation.startKeyHolders();
       federation.startNode("national-0");
       federation.startNode(REGION_ID);
       federation.startNode("region-1-replica-0");

@@ -34,6 +34,7 @@ import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Certificate;
 import org.nareva.protocol.v1.ChainHead;
 import org.nareva.protocol.v1.Checkpoint;
+import org.nareva.protocol.v1.HolderReport;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaSignature;
 import org.nareva.protocol.v1.SignedVersion;
@@ -240,19 +241,28 @@ public final class Certifier {
   /** Claims a new epoch whenever a holder is empty or has a later one. Runs until interrupted. */
   public void checkHolders() throws InterruptedException {
     var backoff = new ExponentialBackoff(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL);
+    List<String> previousIds = List.of();
     while (true) {
       backoff.sleep();
       Session current = session.get();
-      if (current != null
-          && holders.fetchReports().stream()
-              .anyMatch(
+      if (current == null) {
+        continue;
+      }
+      List<String> holderIds =
+          holders.fetchReports().stream()
+              .filter(
                   report ->
-                      HolderReports.isEmpty(report)
-                          || report.getEpoch() > current.epoch.number())) {
+                      HolderReports.isEmpty(report) || report.getEpoch() > current.epoch.number())
+              .map(HolderReport::getHolderId)
+              .toList();
+      if (!holderIds.isEmpty()) {
         endSession(current);
-      } else {
+      }
+      // A holder that a claim does not repair must not cause one at every check.
+      if (holderIds.isEmpty() || !holderIds.equals(previousIds)) {
         backoff.reset();
       }
+      previousIds = holderIds;
     }
   }
 
