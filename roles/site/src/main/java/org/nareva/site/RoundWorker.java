@@ -133,8 +133,10 @@ final class RoundWorker implements Runnable {
         case SiteAction.Adopt adopt -> adoptHeader(adopt.header());
         case SiteAction.Download download -> downloadModel(download);
         case SiteAction.AwaitSpec _ -> {
-          site.updateCheckIn();
-          site.subscription().awaitView(next -> RoundSubscription.isLater(next, view));
+          if (!site.trialUpload().awaitFirstTrial()) {
+            site.updateCheckIn();
+            site.subscription().awaitView(next -> RoundSubscription.isLater(next, view));
+          }
         }
         case SiteAction.Draw draw -> {
           try {
@@ -243,6 +245,10 @@ final class RoundWorker implements Runnable {
    */
   private boolean awaitPermission(ScheduledRelease release, Optional<FileStamp> recordsStamp)
       throws InterruptedException {
+    var _ = site.trialUpload().awaitFirstTrial();
+    if (site.trialUpload().isPending(site.ledger().getLastKnownState())) {
+      throw new RefusedException(SiteStateMachine.TRIAL_PENDING_REFUSAL);
+    }
     while (true) {
       checkInterrupt();
       if (isRoundClosed()) {

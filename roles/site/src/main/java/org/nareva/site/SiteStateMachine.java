@@ -46,6 +46,11 @@ public final class SiteStateMachine {
       RefusedException.createRefusal(
           Reason.POLICY_VIOLATION, "policy.toml has become stricter or invalid; restart the site");
 
+  static final Refusal TRIAL_PENDING_REFUSAL =
+      RefusedException.createRefusal(
+          Reason.TRIAL_UPLOAD_PENDING,
+          "the last 2 paid releases got no receipt, and no trial upload has passed since");
+
   private final String siteId;
   private final Roster roster;
   private final int minSites;
@@ -224,11 +229,7 @@ public final class SiteStateMachine {
           throw new RefusedException(
               Reason.REASON_UNSPECIFIED,
               "the site's trainer has not passed a trial since it failed");
-      case TRIAL_UPLOAD_PENDING ->
-          throw new RefusedException(
-              Reason.TRIAL_UPLOAD_PENDING,
-              "the last %d paid releases got no receipt, and no trial upload has passed since"
-                  .formatted(ledger.undeliveredCount()));
+      case TRIAL_UPLOAD_PENDING -> throw new RefusedException(TRIAL_PENDING_REFUSAL);
       case STORAGE_UNAVAILABLE ->
           throw new RefusedException(
               Reason.STORAGE_FAILURE, "the site's data directory is full or not writable");
@@ -277,11 +278,15 @@ public final class SiteStateMachine {
       throw new RefusedException(
           Reason.INVALID_SPEC, "the spec's model_hash is not that of the downloaded model");
     }
-    if (spec.getMessage().getMechanism() < RoundSpec.CURRENT_MECHANISM) {
+    int mechanism =
+        spec.getCalibration().query().hasPatientUnit()
+            ? RoundSpec.PATIENT_MECHANISM
+            : RoundSpec.HOSPITAL_MECHANISM;
+    if (spec.getMessage().getMechanism() != mechanism) {
       throw new RefusedException(
           Reason.INVALID_SPEC,
-          "the spec has mechanism %d, expected at least %d"
-              .formatted(spec.getMessage().getMechanism(), RoundSpec.CURRENT_MECHANISM));
+          "the spec has mechanism %d, expected %d"
+              .formatted(spec.getMessage().getMechanism(), mechanism));
     }
     Calibration calibration = spec.getCalibration();
     if (calibration.floor() < minSites) {

@@ -36,6 +36,7 @@ final class FakeRegion implements Upstream {
   enum Stall {
     NONE,
     MID_DOWNLOAD,
+    MID_TRIAL,
     BEFORE_GRANT,
     MID_UPLOAD,
     BEFORE_RECEIPT
@@ -162,8 +163,9 @@ final class FakeRegion implements Upstream {
   }
 
   @Override
-  public boolean uploadTrial(long size, Duration timeout) {
+  public synchronized boolean uploadTrial(long size, Duration timeout) throws InterruptedException {
     trialSizes.add(size);
+    blockAt(Stall.MID_TRIAL);
     return passesTrials;
   }
 
