@@ -1,7 +1,5 @@
 package org.nareva.replication;
 
-import org.nareva.replication.TestWatermarkStore.PlantedBug;
-import org.junit.jupiter.params.provider.EnumSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,8 +15,10 @@ import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.replication.TestCluster.Node;
+import org.nareva.replication.TestWatermarkStore.PlantedBug;
 import org.nareva.replication.WatermarkStore.Register;
 import org.nareva.storage.BlobId;
 

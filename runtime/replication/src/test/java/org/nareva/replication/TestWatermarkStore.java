@@ -27,7 +27,8 @@ final class TestWatermarkStore implements WatermarkStore {
       Watermark offered = request.watermark();
       boolean isLater =
           stored == null
-              || (offered != null && bug != PlantedBug.KEEPS_FIRST_WATERMARK
+              || (offered != null
+                  && bug != PlantedBug.KEEPS_FIRST_WATERMARK
                   && (offered.term() > stored.term() || offered.index() > stored.index()));
       value = new Register(request.term(), request.ownerId(), isLater ? offered : stored);
     }

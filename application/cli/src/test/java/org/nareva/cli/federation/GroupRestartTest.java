@@ -41,7 +41,9 @@ class GroupRestartTest {
       var elections = new CountDownLatch(1);
       federation.aggregatorListener =
           (id, event) -> {
-            if (ids.contains(id) && event instanceof AggregatorEvent.LeadershipChanged(boolean isLeader, _) && isLeader) {
+            if (ids.contains(id)
+                && event instanceof AggregatorEvent.LeadershipChanged(boolean isLeader, _)
+                && isLeader) {
               elections.countDown();
             }
           };
