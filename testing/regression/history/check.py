@@ -109,18 +109,13 @@ def check_versions(history):
             and sum(name.startswith("national") for name in lost | damaged | holders) <= setup["national_count"] // 2
         ):
             yield "P1 minority_of_disks", time, f"version {number} on {sorted(holders)}"
+        if number and sum(name.startswith("keyholder") for name in lost | set(version["record_holders"])) < 5:
+            yield "C17 served_before_certified", time, f"version {number} on {version['record_holders']}"
         copy_counts = collections.Counter(
-            name[0] for name in lost | set(version["record_holders"]) if "-replica-" in name
+            name[0] for name in lost | damaged | set(version["file_holders"]) if "-replica-" in name
         )
-        if (
-            number
-            and sum(count > setup["regional_count"] // 2 for count in copy_counts.values()) < len(setup["regions"]) / 2
-        ):
-            yield (
-                "C17 served_before_witnessed",
-                time,
-                f"version {number} on {version['record_holders']}",
-            )
+        if version["round"] and max(copy_counts.values(), default=0) <= setup["regional_count"] // 2:
+            yield "C17 served_before_copied", time, f"version {number} on {version['file_holders']}"
         if number in signed_records:
             record_hash, signer_count = verify_signed_record(signed_records[number], setup["roster"])
             if record_hash != version["hash"] or signer_count <= setup["national_count"] // 2:
@@ -597,7 +592,7 @@ def check_reads(history):
                 and interval["start"] < event["start"]
                 and event["t"] < interval["t"]
             ):
-                yield "C18 latest_without_regions", event["t"], event["node"]
+                yield "C18 latest_without_key_holders", event["t"], event["node"]
     for event in history["client_read"]:
         if (
             "ForkError" in (event["error"] or "")

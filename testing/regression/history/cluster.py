@@ -146,6 +146,11 @@ class Node:
                         return count
         return 0
 
+    def has_in_checkpoint(self, pattern):
+        with suppress(OSError):
+            return pattern in (self.data / "checkpoint-5.log").read_bytes()
+        return False
+
     def wipe_disk(self, directories=None):
         with self.disk_lock:
             for directory in directories or self.directories:

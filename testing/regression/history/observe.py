@@ -169,10 +169,11 @@ class Observer:
         names = ["{sha256}-{size}".format(**version["artifacts"][name]) for name in stored]
         pattern = b"\x2a\x20" + bytes.fromhex(version["previous_hash"]) + b"\x32"  # Fields 5 and 6 of a record.
         listings = {}
-        for node in self.cluster.groups["national"]:
+        for node in self.cluster.replicas:
             with suppress(OSError):
                 listings[node.name] = set(os.listdir(node.data / "payloads"))
-        holders = [node.name for node in self.cluster.replicas if node.count_in_raft_log(pattern)]
+        holders = [node.name for node in self.cluster.groups["national"] if node.count_in_raft_log(pattern)]
+        holders += [node.name for node in self.cluster.key_holders if node.has_in_checkpoint(pattern)]
         event = self.cluster.record(
             "version",
             record_holders=holders,

@@ -59,8 +59,12 @@ def list_planted_errors(history):
                 add_event("disk_scan", node="national-0", missing=[[1, "manifest"]]),
             ),
             (
-                "C17 served_before_witnessed",
+                "C17 served_before_certified",
                 (version, {"record_holders": ["national-0", "national-1", "national-2"], "t": 0}),
+            ),
+            (
+                "C17 served_before_copied",
+                (version, {"file_holders": ["national-0", "national-1", "national-2"], "t": 0}),
             ),
             ("C17 not_signed", (signed, {"content": altered.hex()})),
             (
@@ -151,7 +155,7 @@ def list_planted_errors(history):
                 "R3 wrong_conditional_response",
                 add_event("conditional_read", file, request="planted", is_expected=False),
             ),
-            ("C18 latest_without_regions", add_event("unrecovered", start=0)),
+            ("C18 latest_without_key_holders", add_event("unrecovered", start=0)),
             ("R6 client_went_back", add_event("client_read", start=10**6, version=0, error=None)),
             ("R22 wrong_approval", (read, {"selector": "approved", "version": 0})),
         ],

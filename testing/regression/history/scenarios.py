@@ -263,11 +263,11 @@ def run_degraded(cluster, rng, end):
 
 @register_scenario("outages")
 def run_outages(cluster, rng, end):
-    """50 s without 3 key holders or most regions (P9, C10), with other faults meanwhile."""
+    """50 s without 3 key holders or without every region (P9, C10), with other faults meanwhile."""
     weights = {faults.pause_nodes: 1, faults.kill_nodes: 2, faults.interrupt_step: 1}
     while cluster.get_time() < end:
         time.sleep(rng.uniform(0, 3 + cluster.period_s))
-        regions = rng.sample(cluster.regions, len(cluster.regions) // 2 + 1)
+        regions = cluster.regions
         targets = rng.choice(
             [
                 rng.sample(cluster.key_holders, 3),
@@ -365,31 +365,25 @@ def run_restores(cluster, rng, end):
         delete_backups(cluster, group)
 
 
-@register_scenario("waive")
-def run_waive(cluster, rng, end):
-    """Restarts the national group while most regions are down, and waives them. No disk is lost."""
+@register_scenario("quorum")
+def run_quorum(cluster, rng, end):
+    """Restarts the national group while 3 key holders and half of the regions are down. No disk is lost."""
     while cluster.get_time() < end:
         time.sleep(rng.uniform(0, 3 + cluster.period_s))
-        regions, national = (
-            rng.sample(cluster.regions, len(cluster.regions) // 2 + len(cluster.regions) % 2),
-            cluster.groups["national"],
-        )
-        with faults.lock_nodes(
-            cluster,
-            "waive",
-            sum((cluster.groups[region] for region in regions), national),
-            blocking=True,
-        ) as nodes:
+        regions = rng.sample(cluster.regions, len(cluster.regions) // 2 + len(cluster.regions) % 2)
+        national, holders = cluster.groups["national"], rng.sample(cluster.key_holders, 3)
+        targets = sum((cluster.groups[region] for region in regions), national + holders)
+        with faults.lock_nodes(cluster, "quorum", targets, blocking=True) as nodes:
             faults.stop_nodes(nodes)
             faults.start_nodes(national)
             start = cluster.get_time()
             cluster.find_leader("national", 90)
             time.sleep(5)
             cluster.record("unrecovered", start=start)
-            cluster.run_command("waive", cluster.root, *regions)
+            faults.start_nodes(holders[:1])
             time.sleep(10)
             faults.start_nodes(nodes)
-        if not wait_for_progress(cluster, "waive", round_count=3):
+        if not wait_for_progress(cluster, "quorum", round_count=3):
             return
 
 
@@ -444,7 +438,7 @@ def run_mixed(cluster, rng, end):
     """Steps of the other scenarios in turn, except for continuous, doubt and cap."""
     while True:
         for scenario in (
-            [run_outages, run_waive, run_degraded] + [run_tolerated] * 8 + [run_bursts] * 8 + [run_restores] * 2
+            [run_outages, run_quorum, run_degraded] + [run_tolerated] * 8 + [run_bursts] * 8 + [run_restores] * 2
         ):
             if cluster.get_time() >= end:
                 return

@@ -859,7 +859,7 @@ def check_records_directory(federation, options):
 
 
 def check_waive_unavailable(federation, options):
-    """Item 21. With an unwitnessed record, `waive` exits with 0 only if latest answers. Control: none is unwitnessed."""
+    """Item 21. Most regions stop during a round: a restart needs no waiver, and `waive` claims none. Control: between rounds."""
     federation.create_nodes(
         build_config({"a": (1, 8), "b": (1, 1), "c": (1, 1)}, privacy=LOW_FLOOR, schedule='period = "15s"')
     )
@@ -875,27 +875,11 @@ def check_waive_unavailable(federation, options):
     served = federation.wait_for_version(1)
     federation.kill_processes("national-0")
     federation.start_processes("national-0")
-    wait_until(lambda: federation.get_status()["recovery_progress"], 90, "a recovery in progress", 2)
-    result = federation.run_command("waive", federation.directory, "b", "c", check=False)
-    status, body = federation.fetch_path("latest")
-    summary = f"{describe_result('waive', result)}; latest then answers {status}"
-    if result.returncode == 0:
-        return status != 200 or json.loads(body)["version"] < served["version"], summary
-    federation.log_event(f"{summary} {body.decode().strip()}; {federation.describe_status()}")
-    if options.control or (result.returncode, status) != (1, 503) or result.stdout:
-        return True, summary
-    message = result.stderr.splitlines()[-1]
-    if "not yet signed and stored" not in json.loads(body)["detail"]:
-        return True, f"expected only the unwitnessed version as the cause of the 503; {summary}"
-    if "waiver is recorded" not in message or json.loads(body)["detail"] not in message:
-        return True, f"expected a recorded waiver and the cause of the 503; {summary}"
-    if (federation.fetch_version(served["version"]) or {}).get("hash") != served["hash"]:
-        return True, f"version {served['version']} is not served by its number; {summary}"
-    federation.start_processes("b-replica-0")
     latest = federation.poll_for_version(0, 60)
-    return not latest or latest["version"] < served["version"], (
-        f"waive exits with 1 while latest answers 503; latest was {served['version']} before the restart, "
-        f"and is {latest and latest['version']} once region b is back"
+    result = federation.run_command("waive", federation.directory, "b", "c", check=False)
+    return not latest or latest["version"] < served["version"] or result.returncode != 1, (
+        f"latest was {served['version']} before the restart, and is {latest and latest['version']} without "
+        f"regions b and c; {describe_result('waive', result)}"
     )
 
 

@@ -29,8 +29,7 @@ public final class HolderReports {
   private static final String DOMAIN = "nareva.holder-report.v1";
 
   /** One of this many holders is honest. */
-  private static final int HONEST_WITNESS_COUNT =
-      Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD + 1;
+  private static final int MIN_TRUSTED_COUNT = Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD + 1;
 
   private HolderReports() {}
 
@@ -120,7 +119,7 @@ public final class HolderReports {
   public static long getClaimableEpoch(Collection<HolderReport> reports) {
     return Math.max(
         getEstablishedEpoch(reports) + 1,
-        selectHighest(reports, HolderReport::getEpoch, HONEST_WITNESS_COUNT));
+        selectHighest(reports, HolderReport::getEpoch, MIN_TRUSTED_COUNT));
   }
 
   /**
@@ -128,7 +127,7 @@ public final class HolderReports {
    * of the 5 holders whose keys a spec names.
    */
   public static long getKeyRound(Collection<HolderReport> reports) {
-    return Math.max(0, selectHighest(reports, HolderReport::getKeyRound, HONEST_WITNESS_COUNT));
+    return Math.max(0, selectHighest(reports, HolderReport::getKeyRound, MIN_TRUSTED_COUNT));
   }
 
   /** Returns whether 5 holders have never stored a certificate, as before the first version. */

@@ -122,7 +122,11 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
 
   @Override
   public void getStatus(KeyHolderStatusRequest request, StreamObserver<KeyHolderStatus> response) {
-    handleCall("GetStatus", STATUS_CALLERS, response, state::getStatus);
+    handleCall(
+        "GetStatus",
+        STATUS_CALLERS,
+        response,
+        () -> state.getStatus().toBuilder().setIsEmpty(!checkpoint.isReady()).build());
   }
 
   @Override

@@ -76,10 +76,15 @@ public record NodeStatuses(
     return Maps.filterValues(holders, holder -> holder.getRosterVersion() >= rosterVersion);
   }
 
-  /** Returns the current key holders that also answer the national leader, by id. */
+  /**
+   * Returns the current key holders that have their checkpoint and answer the national leader, by
+   * id.
+   */
   public Map<String, KeyHolderStatus> getUsableHolders() {
     List<String> unreachableIds =
         getNewest(Roster.NATIONAL_GROUP).getDetails().getUnreachableHoldersList();
-    return Maps.filterKeys(getCurrentHolders(), id -> !unreachableIds.contains(id));
+    return Maps.filterEntries(
+        getCurrentHolders(),
+        entry -> !unreachableIds.contains(entry.getKey()) && !entry.getValue().getIsEmpty());
   }
 }

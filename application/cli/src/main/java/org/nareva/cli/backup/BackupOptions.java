@@ -29,7 +29,8 @@ final class BackupOptions {
     NodeConfig config = NodeConfig.load(node);
     Role role = config.getSelf().role();
     if (role != Role.SITE && !role.isAggregator()) {
-      throw new ConfigException(config.getSelf().id() + " has no data; only replicas and sites do");
+      throw new ConfigException(
+          config.getSelf().id() + " needs no backup; only replicas and sites do");
     }
     return config;
   }

@@ -103,6 +103,8 @@ class KeyHolderCheckpointTest {
     federation.awaitLeaderStatus(status -> status.getRecoveryProgress().contains("nareva reseed"));
     assertThat(fetchRecord("latest").statusCode()).isEqualTo(503);
     assertThat(federation.getKeyHolder("keyholder-0").isReady()).isFalse();
+    assertThat(runCommand("status", operator).out())
+        .contains("CRITICAL: No checkpoint is stored at " + emptyCount + " key holders");
     Path otherKey = directory.resolve("other.key");
     RootKey.create(otherKey);
     assertThat(runCommand("reseed", operator, "--root-key", otherKey).err())

@@ -310,7 +310,10 @@ public record FederationStatus(
         status.getUnmasked()
             ? "unmasked"
             : status.getApproved() ? "approved" : status.getRound() > 0 ? "key issued" : "idle";
-    String fault = replies.getCurrentHolders().containsKey(id) ? "isolated" : "old roster";
+    String fault =
+        !replies.getCurrentHolders().containsKey(id)
+            ? "old roster"
+            : status.getIsEmpty() ? "empty" : "isolated";
     return new Holder(
         id,
         usableHolders.containsKey(id) ? state : fault,

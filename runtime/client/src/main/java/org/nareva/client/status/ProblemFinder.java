@@ -1,5 +1,7 @@
 package org.nareva.client.status;
 
+import java.util.Set;
+import org.nareva.protocol.v1.KeyHolderStatus;
 import static org.nareva.client.status.Problem.Severity.CRITICAL;
 import static org.nareva.client.status.Problem.Severity.INFO;
 import static org.nareva.client.status.Problem.Severity.WARNING;
@@ -129,10 +131,20 @@ final class ProblemFinder {
         "Roster %d has not reached".formatted(national.getRosterVersion()),
         "key holder",
         "Each issues no key until then. If this lasts, run 'nareva enrol install' there.");
+    Set<String> emptyIds =
+        Maps.filterValues(replies.holders(), KeyHolderStatus::getIsEmpty).keySet();
+    addProblem(
+        lacksHolders ? CRITICAL : WARNING,
+        emptyIds.stream().sorted(),
+        "No checkpoint is stored at",
+        "key holder",
+        "Each catches up once a national leader reaches it and %d others that have one."
+            .formatted(Roster.KEY_THRESHOLD));
     addProblem(
         lacksHolders ? CRITICAL : WARNING,
         Sets.difference(replies.getCurrentHolders().keySet(), replies.getUsableHolders().keySet())
             .stream()
+            .filter(id -> !emptyIds.contains(id))
             .sorted(),
         "The national leader gets no answer from",
         "key holder",
