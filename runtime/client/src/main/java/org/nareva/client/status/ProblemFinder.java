@@ -1,7 +1,5 @@
 package org.nareva.client.status;
 
-import java.util.Set;
-import org.nareva.protocol.v1.KeyHolderStatus;
 import static org.nareva.client.status.Problem.Severity.CRITICAL;
 import static org.nareva.client.status.Problem.Severity.INFO;
 import static org.nareva.client.status.Problem.Severity.WARNING;
@@ -13,6 +11,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.nareva.client.NodeStatuses;
@@ -24,6 +23,7 @@ import org.nareva.config.Member;
 import org.nareva.config.Role;
 import org.nareva.config.Roster;
 import org.nareva.protocol.v1.FileLoss;
+import org.nareva.protocol.v1.KeyHolderStatus;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
 
