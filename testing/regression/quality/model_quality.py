@@ -88,6 +88,50 @@ def generate_control(random):
     return add_labels(random, table, 0.6 * (table == "a").sum(axis=1), 0.12)
 
 
+def generate_other_units(random):
+    scores = random.normal(size=(ROW_COUNT, 6))
+    values = scores * [3e6, 2e-11, 4, 900, 0.004, 3] + [1.7e9, 1.5e-10, -2, 101_325, 1.015, 2015]
+    return add_labels(random, create_table(values).round({"x5": 0}), scores @ [0.3, -0.4, 0.4, 0.3, -0.4, 0.2], 0.1)
+
+
+def generate_u_shaped(random):
+    z = random.normal(size=(ROW_COUNT, 5))
+    logits = 0.3 * z[:, 0] ** 2 + 0.7 * abs(z[:, 1] - 0.5) + 1.0 * (z[:, 2] < -1.3) + 0.3 * z[:, 3]
+    return add_labels(random, create_table((z * [0.5, 4, 2, 15, 1] + [4.2, 139, 95, 60, 7]).round(1)), logits, 0.1)
+
+
+def generate_heavy_tails(random):
+    """Costs, stays, a column with the placeholder 9999, a mostly zero dose and a rare flag."""
+    cost, stay = random.pareto(0.8, ROW_COUNT), random.lognormal(1, 1, ROW_COUNT)
+    score, flag = random.standard_t(2, ROW_COUNT), random.random(ROW_COUNT) < 0.004
+    dose = random.exponential(50, ROW_COUNT) * (random.random(ROW_COUNT) < 0.03)
+    table = create_table(np.c_[cost, stay, np.where(random.random(ROW_COUNT) < 0.02, 9999, score), dose, flag])
+    logits = 0.3 * np.log1p(cost) + 0.06 * stay + 0.3 * score.clip(-4, 4) + dose / 60 + 2 * flag
+    return add_labels(random, table, logits, 0.1)
+
+
+def generate_repeat_patients(random):
+    """Up to 150 rows for each patient. Frequent patients have a higher risk."""
+    sizes = random.zipf(2.2, ROW_COUNT // 3).clip(1, 150)
+    ids, visits = np.repeat(np.arange(len(sizes)), sizes), np.concatenate([np.arange(size) for size in sizes])
+    scores, frailty = random.normal(size=(len(ids), 4)), random.normal(0, 0.7, len(sizes)) + 0.3 * np.log(sizes)
+    table = create_table(scores).assign(visits=visits, mrn=ids)
+    return add_labels(random, table, scores @ [0.4, -0.3, 0.2, 0] + frailty[ids], 0.1)
+
+
+def generate_nearly_separable(random):
+    scores = random.normal(size=(ROW_COUNT, 4))
+    return add_labels(random, create_table(scores.round(3)), scores @ [6, -4, 3, 0], 0.1)
+
+
+def generate_many_categories(random):
+    """Two columns of 3,000 categories with Zipf frequencies."""
+    codes = (3000 ** random.random((ROW_COUNT, 2))).astype(int)
+    table = create_table(np.char.add("c", codes.astype(str)))
+    table["age"] = random.normal(60, 15, ROW_COUNT).round()
+    return add_labels(random, table, random.laplace(0, 0.3, 3000)[codes].sum(1) + 0.02 * table.age, 0.1)
+
+
 def write_federation(table, directory, arguments, random):
     if "mrn" not in table:
         table.insert(0, "mrn", np.arange(1, len(table) + 1))

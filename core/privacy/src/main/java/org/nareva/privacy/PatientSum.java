@@ -12,8 +12,8 @@ import java.util.Arrays;
  * and the numbering of the slots do not affect the result. Not thread-safe.
  */
 public final class PatientSum {
-  /** Keeps the integer sums within 63 bits. */
-  public static final int MAX_PATIENT_COUNT = 1 << 25;
+  /** Keeps the integer sums within 63 bits, and their conversion's error within the proof's. */
+  public static final int MAX_PATIENT_COUNT = 1 << 23;
 
   /** Bounds the cancellation between the two parts of a vector. */
   private static final double MAX_CENTER_COEFFICIENT = 32;
