@@ -25,7 +25,7 @@ final class TrialUpload {
    * For this long, the site trains beside its first trial, so that a dropout misses no further
    * round.
    */
-  private static final Duration FIRST_TRIAL_WAIT = Duration.ofSeconds(10);
+  private static final Duration FIRST_TRIAL_WAIT = Duration.ofSeconds(30);
 
   /** The round of the last release before the last trial that passed. */
   private volatile long passedRound;

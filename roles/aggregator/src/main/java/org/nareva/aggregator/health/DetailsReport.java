@@ -91,23 +91,17 @@ final class DetailsReport {
                       .setSoftwareVersion(
                           SiteStatus.truncateVersion(contact.report().getSoftwareVersion()));
               if (contact.report().hasBudget()) {
-                entry.setBudget(
-                    contact.report().getBudget().toBuilder()
-                        .setUnknownFields(UnknownFieldSet.getDefaultInstance()));
-              }
-              // A site that is cut off just after its grant cannot report its payment.
-              long grantedTotal = state.getGrantedTotalsOrDefault(id, 0);
-              if (!entry.getConnected()
-                  && entry.hasBudget()
-                  && grantedTotal > entry.getBudget().getTotalSpent()) {
-                entry
-                    .getBudgetBuilder()
-                    .setTotalSpent(grantedTotal)
-                    .setRemainingReleases(
-                        Math.max(0, entry.getBudget().getRemainingReleases() - 1));
-              }
-            });
+  SiteBudget budget = contact.report().getBudget().toBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance()).build();
+  entry.setBudget(entry.getConnected() ? budget : addGrant(budget, state.getGrantedTotalsOrDefault(id, 0)));
+}
+});
     return details;
+  }
+
+  /** A site that is cut off just after its grant cannot report its payment. */
+  static SiteBudget addGrant(SiteBudget reported, long grantedTotal) {
+    return grantedTotal <= reported.getTotalSpent() ? reported
+        : reported.toBuilder().setTotalSpent(grantedTotal).setRemainingReleases(Math.max(0, reported.getRemainingReleases() - 1)).build();
   }
 
   private static StatusDetails.Builder createNational(LocalReplica replica) {

@@ -80,4 +80,15 @@ class DetailsReportTest {
     assertThat(details.getRoundIntervalMillis()).isEqualTo(30);
     assertThat(details.getNextIntervalMillis()).isEqualTo(110);
   }
+
+  @ParameterizedTest
+  @CsvSource({"0, 100, 5", "100, 100, 5", "200, 200, 4"})
+  void disconnectedSiteIsShownWithItsLastGrant(long grantedTotal, long expectedTotal, long expectedReleaseCount) {
+    SiteBudget reported = SiteBudget.newBuilder().setTotalSpent(100).setRemainingReleases(5).build();
+
+    SiteBudget shown = DetailsReport.addGrant(reported, grantedTotal);
+
+    assertThat(shown.getTotalSpent()).isEqualTo(expectedTotal);
+    assertThat(shown.getRemainingReleases()).isEqualTo(expectedReleaseCount);
+  }
 }
