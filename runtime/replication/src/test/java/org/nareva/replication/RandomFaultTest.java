@@ -1,5 +1,6 @@
 package org.nareva.replication;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nareva.replication.TestCluster.waitUntil;
 
@@ -27,15 +28,20 @@ class RandomFaultTest {
 
   @Test
   void threeReplicasKeepEveryConfirmedCommandAndPayload() throws Exception {
-    runFaults(3);
+    runFaults(3, /* restartsMajority= */ false);
   }
 
   @Test
   void fiveReplicasKeepEveryConfirmedCommandAndPayload() throws Exception {
-    runFaults(5);
+    runFaults(5, /* restartsMajority= */ false);
   }
 
-  private void runFaults(int size) throws Exception {
+  @Test
+  void majorityRestartsKeepEveryConfirmedCommandAndPayload() throws Exception {
+    runFaults(3, /* restartsMajority= */ true);
+  }
+
+  private void runFaults(int size, boolean restartsMajority) throws Exception {
     SplittableRandom random = new SplittableRandom(size);
     try (TestCluster cluster = TestCluster.start(directory, size)) {
       for (Node node : cluster.nodes) {
@@ -49,7 +55,11 @@ class RandomFaultTest {
               random.nextBoolean()
                   ? cluster.awaitLeader()
                   : cluster.nodes.get(random.nextInt(size));
-          injectFault(cluster, target, index % 6);
+          if (restartsMajority) {
+            restartMajority(cluster, target, index % 3);
+          } else {
+            injectFault(cluster, target, index % 6);
+          }
           waitUntil(() -> cluster.nodes.stream().allMatch(node -> node.group.isReady()));
           awaitProgress();
         }
@@ -91,6 +101,22 @@ class RandomFaultTest {
     } else {
       target.start();
     }
+  }
+
+  /** The other two replicas must continue while {@code absent} is down. */
+  private void restartMajority(TestCluster cluster, Node absent, int kind) throws Exception {
+    absent.stop();
+    List<Node> restarted = cluster.getOthers(absent).subList(0, kind == 0 ? 2 : 1);
+    if (kind == 2) {
+      awaitProgress(); // Both others now have every commit of the absent one.
+      restarted.getFirst().rollBackDisk();
+    }
+    restarted.forEach(Node::stop);
+    for (Node node : restarted) {
+      node.start();
+    }
+    awaitProgress();
+    absent.start();
   }
 
   private void awaitProgress() throws InterruptedException {

@@ -70,8 +70,9 @@ record FailoverStatus(
   static Set<String> findLeaderlessIds(Map<String, FailoverStatus> statuses) {
     return statuses.values().stream().anyMatch(status -> status.role == Role.LEADER)
         ? Set.of()
-        : statuses.keySet().stream()
-            .filter(id -> statuses.get(id).isLeaderLost)
+        : statuses.entrySet().stream()
+            .filter(entry -> entry.getValue().isLeaderLost)
+            .map(Map.Entry::getKey)
             .collect(Collectors.toSet());
   }
 

@@ -145,11 +145,13 @@ final class WatermarkKeeper implements Watermarks {
       var request = new Register(term, ownerId, null);
       Register reply = getStore().update(request);
       Watermark watermark = reply.watermark();
-      boolean isLost = watermark != null && !node.getState().hasApplied(watermark);
-      if (!reply.hasOwnerOf(request) || (isLost && getEpochStart(term) <= watermark.term())) {
+      if (!reply.hasOwnerOf(request)) {
         throw endTerm(term, reply);
       }
-      if (isLost) {
+      if (watermark != null && !node.getState().hasApplied(watermark)) {
+        if (getEpochStart(term) <= watermark.term()) {
+          throw endTerm(term, reply);
+        }
         LOGGER.warn("{}: no replica has {}; the group continues without it", selfId, watermark);
         getStore().handleLoss(term / TERMS_PER_EPOCH);
       }
