@@ -1,12 +1,12 @@
 package org.nareva.replication;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nareva.replication.TestCluster.waitUntil;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
