@@ -14,7 +14,7 @@ public final class FirstStartMarker {
   private FirstStartMarker() {}
 
   public static void writeMarker(Path nodeDirectory) throws IOException {
-    Files.write(nodeDirectory.resolve(FILE_NAME), new byte[0]);
+    ConfigFiles.createPrivate(nodeDirectory.resolve(FILE_NAME), "");
   }
 
   /** A read-only directory keeps its marker, and the regions' records then contradict it. */

@@ -156,8 +156,10 @@ public final class HolderCheckpoint implements CheckpointHolder {
   /** Stores a root-signed {@code ReseedOrder} that names this holder's join nonce. */
   public synchronized void allowReseed(Signed document) {
     ReseedOrder order = HolderReports.verifyReseedOrder(document, getRoster());
-    require(
-        order.getJoinNoncesList().contains(state.getJoinNonce()) && !isReady(),
+    if (isReady()) {
+ return; // It has joined the holders that got the order first.
+ }
+ require( order.getJoinNoncesList().contains(state.getJoinNonce()),
         Reason.MALFORMED,
         "the reseed order does not name this key holder's join nonce");
     saveState(state.toBuilder().setReseedOrder(order), Map.of());

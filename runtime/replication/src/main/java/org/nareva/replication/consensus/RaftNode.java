@@ -310,9 +310,9 @@ public final class RaftNode implements AutoCloseable {
     changeSignals.release();
   }
 
+  /** The end of the term interrupts a leader's caller, which would abort Ratis's write of it. */
   void raiseTerm(long term) throws IOException {
-    receiver.raiseTerm(term);
-    changeSignals.release();
+    var _ = Futures.await(Futures.startTask(() -> { receiver.raiseTerm(term); changeSignals.release(); return term; }));
   }
 
   public Watermarks getWatermarks() {
