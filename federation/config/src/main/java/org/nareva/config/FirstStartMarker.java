@@ -1,7 +1,6 @@
 package org.nareva.config;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**

@@ -113,7 +113,6 @@ class LeaderHealthTest {
       federation.startNode(replica.id());
     }
 
-    
     assertThat(federation.getLatestVersion().getNumber()).isZero();
   }
 

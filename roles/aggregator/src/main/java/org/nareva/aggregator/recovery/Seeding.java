@@ -70,7 +70,12 @@ final class Seeding {
     List<String> emptyIds =
         reports.stream().filter(HolderReports::isEmpty).map(HolderReport::getHolderId).toList();
     boolean isSeedable =
-        (reports.stream().anyMatch(HolderReport::getMayReseed) && reports.stream().filter(each -> each.getMayReseed() || !HolderReports.isEmpty(each)).count() >= Roster.KEY_THRESHOLD) || (HolderReports.isUnseeded(reports) && precedesFirstCertificate(reports));
+        (reports.stream().anyMatch(HolderReport::getMayReseed)
+                && reports.stream()
+                        .filter(each -> each.getMayReseed() || !HolderReports.isEmpty(each))
+                        .count()
+                    >= Roster.KEY_THRESHOLD)
+            || (HolderReports.isUnseeded(reports) && precedesFirstCertificate(reports));
     if (isSeedable) {
       holders.seedHolders(replica.getState().getRecovery().getEpoch());
       hasSeeded = true;

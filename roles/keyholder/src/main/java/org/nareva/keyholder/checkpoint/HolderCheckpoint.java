@@ -157,9 +157,10 @@ public final class HolderCheckpoint implements CheckpointHolder {
   public synchronized void allowReseed(Signed document) {
     ReseedOrder order = HolderReports.verifyReseedOrder(document, getRoster());
     if (isReady()) {
- return; // It has joined the holders that got the order first.
- }
- require( order.getJoinNoncesList().contains(state.getJoinNonce()),
+      return; // It has joined the holders that got the order first.
+    }
+    require(
+        order.getJoinNoncesList().contains(state.getJoinNonce()),
         Reason.MALFORMED,
         "the reseed order does not name this key holder's join nonce");
     saveState(state.toBuilder().setReseedOrder(order), Map.of());

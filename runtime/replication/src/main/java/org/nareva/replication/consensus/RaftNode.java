@@ -312,7 +312,14 @@ public final class RaftNode implements AutoCloseable {
 
   /** The end of the term interrupts a leader's caller, which would abort Ratis's write of it. */
   void raiseTerm(long term) throws IOException {
-    var _ = Futures.await(Futures.startTask(() -> { receiver.raiseTerm(term); changeSignals.release(); return term; }));
+    var _ =
+        Futures.await(
+            Futures.startTask(
+                () -> {
+                  receiver.raiseTerm(term);
+                  changeSignals.release();
+                  return term;
+                }));
   }
 
   public Watermarks getWatermarks() {
