@@ -24,7 +24,9 @@ final class NewtonStep {
   /** Bounds the root mean square of the change in the rows' log-odds. */
   private static final double MAX_LOGIT_CHANGE = 1;
 
-  /** After a step this far above one round's noise, earlier totals would only hold the next back. */
+  /**
+   * After a step this far above one round's noise, earlier totals would only hold the next back.
+   */
   private static final double RESTART_RATIO = 16;
 
   private final FeatureEncoding encoding;
