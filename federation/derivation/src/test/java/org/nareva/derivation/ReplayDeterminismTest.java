@@ -48,7 +48,7 @@ class ReplayDeterminismTest {
   private static final int DIMENSION = 70_001;
   private static final int ROUND_COUNT = 4;
   private static final List<String> EXPECTED_CHECKSUMS =
-      List.of("AVERAGING 057718ad", "CALIBRATED 9afacba4", "NESTEROV d1a32d26", "NEWTON d6f6ff6e");
+      List.of("AVERAGING 057718ad", "CALIBRATED 9afacba4", "NESTEROV d1a32d26", "NEWTON ceabe43c");
 
   /** NESTEROV stands for the rounds of mechanism 4 under the patient unit. */
   private static final List<String> STEP_NAMES =

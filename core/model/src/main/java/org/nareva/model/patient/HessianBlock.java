@@ -99,15 +99,6 @@ final class HessianBlock {
     return variances;
   }
 
-  /** Returns the expected quadratic form of a step that is only noise of variance 1. */
-  double computeNoiseForm() {
-    double sum = 0;
-    for (int k = 0; k < size; k++) {
-      sum += gains[k] / dampedValues[k];
-    }
-    return sum;
-  }
-
   /** Returns the curvature along {@code change}. */
   double computeQuadraticForm(double[] change) {
     return SymmetricMatrix.computeDotProduct(

@@ -11,7 +11,7 @@ import org.nareva.tensors.TensorLayout;
 
 /**
  * The state of the {@link NewtonStep}: six vectors by feature and the block's triangle in one
- * array, and scalars in the metadata. Means weight each round by its number among them. Mutable.
+ * array, and scalars in the metadata. Means weight each round by its step number. Mutable.
  */
 final class NewtonState {
   static final String METADATA_KEY = "newton_scalars";
@@ -20,7 +20,7 @@ final class NewtonState {
   static final List<Double> INITIAL_VARIANCES = List.of(0.04, 0.04, 0.04, 0.004, 0.004, 0.004);
 
   private static final double INITIAL_TAIL_FACTOR = 64;
-  private static final int SCALAR_COUNT = 4;
+  private static final int SCALAR_COUNT = 3;
 
   final float[] values;
 
@@ -40,9 +40,6 @@ final class NewtonState {
   final int meanTriangle;
 
   double stepCount;
-
-  /** The latest rounds that the means cover. */
-  double averagedCount;
 
   /** Of each mean total, in clip norms. */
   double noiseVariance;
@@ -84,7 +81,6 @@ final class NewtonState {
     state.stepCount = scalars[0];
     state.noiseVariance = scalars[1];
     state.tailFactor = scalars[2];
-    state.averagedCount = scalars[3];
     Arrays.setAll(state.groupVariances, group -> scalars[SCALAR_COUNT + group]);
     return state;
   }
@@ -100,7 +96,7 @@ final class NewtonState {
   FloatTensors toTensors(Map<String, String> metadata) {
     double[] scalars =
         Arrays.copyOf(
-            new double[] {stepCount, noiseVariance, tailFactor, averagedCount},
+            new double[] {stepCount, noiseVariance, tailFactor},
             SCALAR_COUNT + groupVariances.length);
     System.arraycopy(groupVariances, 0, scalars, SCALAR_COUNT, groupVariances.length);
     metadata.put(METADATA_KEY, MetadataNumbers.formatArray(scalars));

@@ -24,11 +24,6 @@ final class NewtonStep {
   /** Bounds the root mean square of the change in the rows' log-odds. */
   private static final double MAX_LOGIT_CHANGE = 1;
 
-  /**
-   * After a step this far above one round's noise, earlier totals would only hold the next back.
-   */
-  private static final double RESTART_RATIO = 16;
-
   private final FeatureEncoding encoding;
   private final RoundLayout layout;
   private final NewtonState state;
@@ -86,12 +81,12 @@ final class NewtonStep {
       solveTail(freedoms);
       updatePrior(freedoms);
     }
-    moveWeights(block, diagonal[0], noise * encoding.clipNorm);
+    moveWeights(block, diagonal[0]);
   }
 
   private void updateMeans(int[] aggregate, double unit, double noise) {
     state.stepCount++;
-    double share = 2 / (++state.averagedCount + 1);
+    double share = 2 / (state.stepCount + 1);
     state.noiseVariance =
         (1 - share) * (1 - share) * state.noiseVariance + share * share * noise * noise;
     for (int feature = 0; feature < layout.featureCount; feature++) {
@@ -180,12 +175,11 @@ final class NewtonStep {
     }
   }
 
-  private void moveWeights(HessianBlock block, double interceptCurvature, double gradientNoise) {
+  private void moveWeights(HessianBlock block, double interceptCurvature) {
     double[] blockChange = Arrays.stream(blockFeatures).mapToDouble(this::computeChange).toArray();
     double tailSquares = 0;
     double previousSquares = 0;
     double products = 0;
-    double noiseForm = block.computeNoiseForm();
     for (int feature : encoding.features) {
       if (!isInBlock[feature]) {
         double change = Math.sqrt(computeExpectedCurvature(feature)) * computeChange(feature);
@@ -193,19 +187,14 @@ final class NewtonStep {
         tailSquares += change * change;
         previousSquares += previous * previous;
         products += change * previous;
-        double curvature = computeExpectedCurvature(feature);
-        noiseForm += curvature / (curvature + gradientVariance) / (curvature + hessianDeviation);
         values[state.previousChanges + feature] = (float) change;
       }
     }
     // Correlated features in the tail overshoot, which reverses their next change.
     boolean isOscillating = products < -0.5 * Math.sqrt(tailSquares * previousSquares);
     state.tailFactor = Math.max(MIN_TAIL_FACTOR, state.tailFactor * (isOscillating ? 4 : 0.5));
-    double quadraticForm = block.computeQuadraticForm(blockChange) + tailSquares;
-    if (quadraticForm > RESTART_RATIO * gradientNoise * gradientNoise * noiseForm) {
-      state.averagedCount = 0;
-    }
-    double logitChange = Math.sqrt(quadraticForm / interceptCurvature);
+    double logitChange =
+        Math.sqrt((block.computeQuadraticForm(blockChange) + tailSquares) / interceptCurvature);
     double rate = 1 / Math.max(1, logitChange / MAX_LOGIT_CHANGE);
     for (int feature = 0; feature < layout.featureCount; feature++) {
       values[state.weights + feature] += (float) (rate * computeChange(feature));

@@ -2,7 +2,10 @@ package org.nareva.model.patient;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import org.opentest4j.MultipleFailuresError;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -84,6 +87,25 @@ class NewtonOptimizerTest {
         });
 
     assertThat(computeLogitError(trainModel(20))).isLessThan(0.1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "averaged totals and the prior hold very large weights back",
+      withExceptions = MultipleFailuresError.class)
+  void nearlySeparableTableIsNotUndertrained() throws IOException {
+    createTable(
+        List.of(),
+        List.of("x"),
+        List.of(),
+        _ -> {
+          double score = random.nextGaussian();
+          return new Row(-10 + 8 * score, Double.toString(score));
+        });
+
+    double error = computeLogitError(trainModel(20));
+
+    assertSoftly(softly -> softly.assertThat(error).isLessThan(2));
   }
 
   /** The 25 cells of a laboratory panel are empty together. */
