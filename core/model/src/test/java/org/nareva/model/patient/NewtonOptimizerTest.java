@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
-import org.opentest4j.MultipleFailuresError;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -24,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.ModelFile;
 import org.nareva.model.ServerOptimizer;
@@ -43,6 +42,7 @@ import org.nareva.records.RecordSchema;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.Safetensors;
+import org.opentest4j.MultipleFailuresError;
 
 /** Trains on tables whose true log-odds are known. Every site has the same records. */
 class NewtonOptimizerTest {
