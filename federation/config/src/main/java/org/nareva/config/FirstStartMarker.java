@@ -1,7 +1,6 @@
 package org.nareva.config;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -14,7 +13,7 @@ public final class FirstStartMarker {
   private FirstStartMarker() {}
 
   public static void writeMarker(Path nodeDirectory) throws IOException {
-    Files.write(nodeDirectory.resolve(FILE_NAME), new byte[0]);
+    ConfigFiles.createPrivate(nodeDirectory.resolve(FILE_NAME), "");
   }
 
   /** A read-only directory keeps its marker, and the regions' records then contradict it. */
