@@ -28,6 +28,7 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
+import org.nareva.protocol.v1.SiteBudget;
 import org.nareva.protocol.v1.SiteContact;
 import org.nareva.protocol.v1.StatusDetails;
 
@@ -91,17 +92,27 @@ final class DetailsReport {
                       .setSoftwareVersion(
                           SiteStatus.truncateVersion(contact.report().getSoftwareVersion()));
               if (contact.report().hasBudget()) {
-  SiteBudget budget = contact.report().getBudget().toBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance()).build();
-  entry.setBudget(entry.getConnected() ? budget : addGrant(budget, state.getGrantedTotalsOrDefault(id, 0)));
-}
-});
+                SiteBudget budget =
+                    contact.report().getBudget().toBuilder()
+                        .setUnknownFields(UnknownFieldSet.getDefaultInstance())
+                        .build();
+                entry.setBudget(
+                    entry.getConnected()
+                        ? budget
+                        : addGrant(budget, state.getGrantedTotalsOrDefault(id, 0)));
+              }
+            });
     return details;
   }
 
   /** A site that is cut off just after its grant cannot report its payment. */
   static SiteBudget addGrant(SiteBudget reported, long grantedTotal) {
-    return grantedTotal <= reported.getTotalSpent() ? reported
-        : reported.toBuilder().setTotalSpent(grantedTotal).setRemainingReleases(Math.max(0, reported.getRemainingReleases() - 1)).build();
+    return grantedTotal <= reported.getTotalSpent()
+        ? reported
+        : reported.toBuilder()
+            .setTotalSpent(grantedTotal)
+            .setRemainingReleases(Math.max(0, reported.getRemainingReleases() - 1))
+            .build();
   }
 
   private static StatusDetails.Builder createNational(LocalReplica replica) {

@@ -12,6 +12,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
+import org.nareva.protocol.v1.SiteBudget;
 import org.nareva.protocol.v1.StatusDetails;
 
 class DetailsReportTest {
@@ -83,8 +84,10 @@ class DetailsReportTest {
 
   @ParameterizedTest
   @CsvSource({"0, 100, 5", "100, 100, 5", "200, 200, 4"})
-  void disconnectedSiteIsShownWithItsLastGrant(long grantedTotal, long expectedTotal, long expectedReleaseCount) {
-    SiteBudget reported = SiteBudget.newBuilder().setTotalSpent(100).setRemainingReleases(5).build();
+  void disconnectedSiteIsShownWithItsLastGrant(
+      long grantedTotal, long expectedTotal, long expectedReleaseCount) {
+    SiteBudget reported =
+        SiteBudget.newBuilder().setTotalSpent(100).setRemainingReleases(5).build();
 
     SiteBudget shown = DetailsReport.addGrant(reported, grantedTotal);
 
