@@ -53,7 +53,7 @@ class IncompleteBackupTest {
   }
 
   @Test
-  void witnessedVersionIsFetchedFromRegion() throws Exception {
+  void servedVersionIsFetchedFromRegion() throws Exception {
     Version version = trainVersion();
 
     restartWithoutFiles();
@@ -104,7 +104,7 @@ class IncompleteBackupTest {
     String uploadName = BlobId.compute(new byte[2]).toFileName();
     Path upload = Files.write(data.resolve("uploads").resolve(uploadName), new byte[1]);
 
-    federation.isMethodBlocked = List.of("ReadChain", "Download")::contains;
+    federation.isMethodBlocked = List.of("ClaimEpoch", "Download")::contains;
     federation.startNode(NATIONAL_ID);
     if (hasReadError) {
       failReadOfRoster(data);

@@ -79,7 +79,8 @@ public final class NationalVersions implements VersionSource {
     if (bound == 0) {
       throw new RefusedException(Reason.BUSY, "the key holders have certified no version yet");
     }
-    awaitState(bound - 1, state -> ServedVersions.findLatest(state).orElse(-1) >= bound - 1);
+    // Until the first recovery since this start has ended, the version's files may be missing.
+ awaitState(bound - 1, state -> replica.recovery.hasConfirmedTerm() && ServedVersions.findLatest(state).orElse(-1) >= bound - 1);
     return ServedVersions.getCount(Tier.NATIONAL, replica.getState()) - 1;
   }
 
