@@ -80,7 +80,11 @@ public final class NationalVersions implements VersionSource {
       throw new RefusedException(Reason.BUSY, "the key holders have certified no version yet");
     }
     // Until the first recovery since this start has ended, the version's files may be missing.
- awaitState(bound - 1, state -> replica.recovery.hasConfirmedTerm() && ServedVersions.findLatest(state).orElse(-1) >= bound - 1);
+    awaitState(
+        bound - 1,
+        state ->
+            replica.recovery.hasConfirmedTerm()
+                && ServedVersions.findLatest(state).orElse(-1) >= bound - 1);
     return ServedVersions.getCount(Tier.NATIONAL, replica.getState()) - 1;
   }
 
