@@ -39,7 +39,8 @@ On a mismatch it declines, deletes the file and exits. A counter would be lost w
 kernels in each iteration, which probably gave `copyMemory` another profile. Run one after another, `pack` and `expanded mask` both fail without the workaround.
 The second was not known: `ExpandedMask` stores the mask through `pack`.
 
-CAMPAIGN
+`bin/stress` ran 1,000 rounds at `b9261f26` with no mismatch, crash or refusal: 125 each under AVX2 and AVX-512, with shared and separate site processes, and with
+the roles' own and with unrestricted C2. It was not run without the workaround. Its 262,144 values and young generation of 3 MB are those at which 0.4.3 failed.
 
 ## What released versions could have done
 
