@@ -150,10 +150,11 @@ public final class ServerStep {
     if (!CalibratedOptimizer.ownsState(previousState)) {
       return new ServerOptimizer(settings.serverRate()).applyStep(previousState, step);
     }
-    Checkpoint next =
-        settings
-            .createCalibratedOptimizer(settings.budget().plannedRounds())
-            .applyStep(previousState, step, turnout);
+    CalibratedOptimizer optimizer = settings.createCalibratedOptimizer(settings.budget().plannedRounds());
+    if (mechanism == RoundSpec.HOSPITAL_MECHANISM) {
+      return optimizer.applyStep(previousState, step, turnout);
+    }
+    Checkpoint next = optimizer.replayStep(previousState, step, turnout);
     return mechanism == RoundSpec.FORMAT_2_MECHANISM
         ? RiskCalibration.applyMechanism2Label(next)
         : next;
@@ -182,7 +183,8 @@ public final class ServerStep {
    */
   static long countRemainingRounds(Settings settings, RoundSpec spec, List<Header> headers) {
     long roundCount = countAffordableRounds(settings, spec, headers, spec.getCalibration().floor());
-    if (roundCount > 0 || spec.getMessage().getMechanism() < RoundSpec.EVALUATION_MECHANISM) {
+    int mechanism = spec.getMessage().getMechanism();
+    if (roundCount > 0 || mechanism < RoundSpec.EVALUATION_MECHANISM || mechanism == RoundSpec.HOSPITAL_MECHANISM) {
       return roundCount;
     }
     // Sites that missed rounds continue under a lower floor, so the final model is a later one.

@@ -40,14 +40,17 @@ import org.nareva.protocol.v1.Version;
  * floor, but sigma follows the floor, so the cost of a release stays within the allowance.
  */
 public final class RoundSpec {
-  /** The current one of the hospital unit. */
-  public static final int HOSPITAL_MECHANISM = 4;
+  /** The current one of the hospital unit: mechanism 4, with a correction of the slope. */
+  public static final int HOSPITAL_MECHANISM = 7;
 
   /** The current one of the patient unit: wide sums, and Newton steps for the built-in model. */
   public static final int PATIENT_MECHANISM = 6;
 
   /** Differs from mechanism 4 only in the rounds that evaluate the final model. */
   public static final int EVALUATION_MECHANISM = 5;
+
+  /** Of stored rounds under either unit. */
+  static final int FORMAT_4_MECHANISM = 4;
 
   /** Its evaluation has a narrower AUC interval, and can omit the final model. */
   static final int FORMAT_3_MECHANISM = 3;
@@ -143,6 +146,7 @@ public final class RoundSpec {
                 FORMAT_1_MECHANISM,
                 FORMAT_2_MECHANISM,
                 FORMAT_3_MECHANISM,
+                FORMAT_4_MECHANISM,
                 HOSPITAL_MECHANISM,
                 EVALUATION_MECHANISM,
                 PATIENT_MECHANISM)

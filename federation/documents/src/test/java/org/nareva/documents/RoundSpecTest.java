@@ -55,7 +55,7 @@ class RoundSpecTest {
 
     assertThat(current.getPaddedLength()).isEqualTo(4096);
     assertThat(RoundSpec.verify(format1, full.getRoster()).getPaddedLength()).isEqualTo(2048);
-    assertRefused(Reason.INVALID_SPEC, () -> verifyEdited(edited -> edited.setMechanism(7)));
+    assertRefused(Reason.INVALID_SPEC, () -> verifyEdited(edited -> edited.setMechanism(8)));
   }
 
   @Test

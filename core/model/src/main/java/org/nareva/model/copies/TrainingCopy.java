@@ -17,6 +17,7 @@ import org.nareva.model.ModelFile;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.hospital.CalibratedOptimizer;
 import org.nareva.model.hospital.InterceptQuery;
+import org.nareva.model.hospital.SlopeQuery;
 import org.nareva.model.nesterov.FeatureStatistics;
 import org.nareva.model.nesterov.NesterovState;
 import org.nareva.model.patient.NewtonOptimizer;
@@ -122,6 +123,7 @@ public final class TrainingCopy {
           FloatTensors model = Safetensors.readFloats(file);
           // A failure during training would cost budget.
           var _ = InterceptQuery.findIn(model);
+          var _ = SlopeQuery.findIn(model);
           var _ = FrozenTensors.findIndices(model);
           yield model;
         }

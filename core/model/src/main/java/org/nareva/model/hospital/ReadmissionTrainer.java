@@ -12,6 +12,7 @@ import org.nareva.model.fitting.LogisticObjective;
 import org.nareva.model.fitting.LogisticObjective.Point;
 import org.nareva.records.RecordSource;
 import org.nareva.records.TimeBudget;
+import org.nareva.tensors.Dimensions;
 import org.nareva.tensors.FloatTensors;
 
 /**
@@ -44,11 +45,20 @@ public final class ReadmissionTrainer implements Trainer {
 
   /**
    * If {@code model} has an {@link InterceptQuery}, coordinate 0 of the update is the response, and
-   * the features' change is clipped to the norm that the response leaves.
+   * the features' change is clipped to the norm that the response leaves. A {@link SlopeQuery} overrides it.
    */
   @Override
   public float[] computeUpdate(FloatTensors model, long round, TimeBudget budget)
       throws IOException {
+    Optional<SlopeQuery> slopeQuery = SlopeQuery.findIn(model);
+    if (slopeQuery.isPresent()) {
+      Dimensions.requireMatch(model.values(), records.getDimension());
+      double response =
+          slopeQuery.get().computeResponse(model.values(), records.toInterleaved().limitTime(budget));
+      float[] update = new float[model.values().length];
+      update[0] = (float) (clipNorm.getAsDouble() * response);
+      return update;
+    }
     Optional<InterceptQuery> query = InterceptQuery.findIn(model);
     if (query.isEmpty()) {
       return minimizeLoss(model.values(), budget);

@@ -159,11 +159,11 @@ public final class NesterovOptimizer {
 
   private void evaluateWeights(EvaluationQuery query, int firstIndex, int mechanism) {
     double[] sums =
-        Arrays.stream(aggregate, firstIndex, firstIndex + query.getLength())
+        Arrays.stream(aggregate, firstIndex, firstIndex + query.getHistogramLength())
             .mapToDouble(value -> unit * value)
             .toArray();
     PrivateEvaluation previous = state.evaluation;
-    PrivateEvaluation next = query.estimateQuality(sums, noise, /* isMechanism3= */ mechanism == 3);
+    PrivateEvaluation next = query.estimateFromHistograms(sums, noise, /* isMechanism3= */ mechanism == 3);
     // The last rounds may have few sites, whose estimate of the same weights is noisier.
     boolean keepsPrevious =
         mechanism >= 5

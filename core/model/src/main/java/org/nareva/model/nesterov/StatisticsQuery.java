@@ -75,7 +75,7 @@ final class StatisticsQuery {
   }
 
   int getTotalLength() {
-    return getLength() + (evaluation == null ? 0 : evaluation.getLength());
+    return getLength() + (evaluation == null ? 0 : evaluation.getHistogramLength());
   }
 
   Optional<EvaluationQuery> findEvaluation() {

@@ -7,14 +7,13 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.model.evaluation.Evaluation;
 import org.nareva.model.evaluation.PrivateEvaluation;
 import org.nareva.model.evaluation.PrivateEvaluation.Estimate;
-import org.nareva.privacy.PatientSum;
 import org.nareva.records.EncodedRecord;
 import org.nareva.records.EvaluationSettings;
 
 /**
  * The coordinates that held-out patients fill in each round. They add nothing else, so the
  * evaluation needs no budget of its own. Each group has a histogram of scores for each label, the
- * sum of its predictions, and the sum of their squared errors.
+ * sum of its predictions, and the sum of their squared errors. Each group's totals of the {@linkplain HeldOutSum excess} follow those histograms.
  */
 public final class EvaluationQuery {
   /** In log-odds. They are fixed, because a supplied model comes without a base rate. */
@@ -26,6 +25,19 @@ public final class EvaluationQuery {
   private static final int PREDICTION_SUM = 2 * BIN_COUNT;
   private static final int SQUARED_ERROR_SUM = PREDICTION_SUM + 1;
   private static final int GROUP_LENGTH = SQUARED_ERROR_SUM + 1;
+
+  // A group's totals: the records of each label, the predictions and the squared errors.
+  private static final int NEGATIVES = 0;
+  private static final int POSITIVES = 1;
+  private static final int PREDICTIONS = 2;
+  private static final int SQUARED_ERRORS = 3;
+  private static final int TOTAL_COUNT = 4;
+
+  /** The unit of the excess, in the histograms' units. It holds about 25 records of a patient. */
+  private static final double EXCESS_SCALE = 8;
+
+  /** Below this patient size too few patients are clipped to outweigh the noise of the excess. */
+  private static final double MIN_EXCESS_PATIENT_SIZE = 1.5;
 
   /** Clipping limits a patient who matches each subgroup column to this count in one bin. */
   private static final double MAX_RECORD_COUNT = 4;
@@ -53,22 +65,48 @@ public final class EvaluationQuery {
     return 1 / (1 + StrictMath.exp(-Math.clamp(logit, -MAX_LOGIT, MAX_LOGIT)));
   }
 
-  public int getLength() {
+  int getLength() {
+    return groupNames.size() * (GROUP_LENGTH + TOTAL_COUNT);
+  }
+
+  /** Returns the length without the excess, which mechanisms 3 to 5 did not have. */
+  public int getHistogramLength() {
     return groupNames.size() * GROUP_LENGTH;
   }
 
-  /** Adds a held-out record to the current patient. */
-  void addRecord(EncodedRecord record, double logit, PatientSum sum) {
+  /** Adds a held-out record to a patient's {@code histograms}. */
+  void addRecord(EncodedRecord record, double logit, double[] histograms) {
     int position = Arrays.binarySearch(BIN_BOUNDS, logit);
     int bin = position < 0 ? ~position : position + 1;
     double probability = computeProbability(logit);
     double error = record.isPositive() ? 1 - probability : probability;
     for (int groups = record.getEvaluationGroups(); groups != 0; groups &= groups - 1) {
       int start = GROUP_LENGTH * Integer.numberOfTrailingZeros(groups);
-      sum.addValue(start + (record.isPositive() ? BIN_COUNT : 0) + bin, 1 / clipNorm);
-      sum.addValue(start + PREDICTION_SUM, probability / clipNorm);
-      sum.addValue(start + SQUARED_ERROR_SUM, error * error / clipNorm);
+      histograms[start + (record.isPositive() ? BIN_COUNT : 0) + bin] += 1 / clipNorm;
+      histograms[start + PREDICTION_SUM] += probability / clipNorm;
+      histograms[start + SQUARED_ERROR_SUM] += error * error / clipNorm;
     }
+  }
+
+  /** Returns each group's totals of {@code histograms}, in the unit of the excess. */
+  double[] computeExcessTotals(double[] histograms) {
+    double[] totals = new double[groupNames.size() * TOTAL_COUNT];
+    for (int group = 0; group < groupNames.size(); group++) {
+      double[] groupTotals = computeTotals(histograms, group * GROUP_LENGTH);
+      for (int offset = 0; offset < TOTAL_COUNT; offset++) {
+        totals[group * TOTAL_COUNT + offset] = groupTotals[offset] / EXCESS_SCALE;
+      }
+    }
+    return totals;
+  }
+
+  private static double[] computeTotals(double[] histograms, int start) {
+    return new double[] {
+      sumBins(histograms, start),
+      sumBins(histograms, start + BIN_COUNT),
+      histograms[start + PREDICTION_SUM],
+      histograms[start + SQUARED_ERROR_SUM]
+    };
   }
 
   /** Predicts whether a round with {@code noise}, in clip norms, would give the overall AUC. */
@@ -80,20 +118,84 @@ public final class EvaluationQuery {
   }
 
   /**
-   * This query's total {@code sums} and its deviation {@code noise} are in clip norms.
+   * As {@link #estimateFromHistograms}, but the means include the excess.
+   *
+   * @param patientSize the mean, over records, of their patient's record count. It bounds the
+   *     factor by which a patient's correlated records raise the sampling variance.
+   */
+  PrivateEvaluation estimateQuality(double[] sums, double noise, double patientSize) {
+    if (patientSize < MIN_EXCESS_PATIENT_SIZE) {
+      return estimateFromHistograms(sums, noise, /* isMechanism3= */ false);
+    }
+    double variance = clipNorm * clipNorm * noise * noise;
+    List<PrivateEvaluation.Group> groups = new ArrayList<>();
+    for (String name : groupNames) {
+      int start = getHistogramLength() + groups.size() * TOTAL_COUNT;
+      double[] excess =
+          Arrays.stream(sums, start, start + TOTAL_COUNT).map(sum -> EXCESS_SCALE * clipNorm * sum).toArray();
+      groups.add(estimateWithExcess(name, extractCounts(sums, groups.size()), excess, variance, patientSize));
+    }
+    return new PrivateEvaluation(0, groups);
+  }
+
+  /**
+   * This query's total {@code sums} and its deviation {@code noise} are in clip norms. Takes the
+   * records as independent, and ignores the excess.
    *
    * @param isMechanism3 reproduces a stored version, whose AUC margin covers only calibration
    *     slopes from 0 to 2
    */
-  public PrivateEvaluation estimateQuality(double[] sums, double noise, boolean isMechanism3) {
+  public PrivateEvaluation estimateFromHistograms(double[] sums, double noise, boolean isMechanism3) {
     List<PrivateEvaluation.Group> groups = new ArrayList<>();
     for (String name : groupNames) {
-      int start = groups.size() * GROUP_LENGTH;
-      double[] counts =
-          Arrays.stream(sums, start, start + GROUP_LENGTH).map(sum -> clipNorm * sum).toArray();
+      double[] counts = extractCounts(sums, groups.size());
       groups.add(estimateGroup(name, counts, clipNorm * clipNorm * noise * noise, isMechanism3));
     }
     return new PrivateEvaluation(0, groups);
+  }
+
+  private double[] extractCounts(double[] sums, int group) {
+    return Arrays.stream(sums, group * GROUP_LENGTH, (group + 1) * GROUP_LENGTH)
+        .map(sum -> clipNorm * sum)
+        .toArray();
+  }
+
+  /** The excess has no scores, so the AUC and the curve are those of the clipped histograms. */
+  private static PrivateEvaluation.Group estimateWithExcess(
+      String name, double[] counts, double[] excess, double variance, double patientSize) {
+    double[] clipped = computeTotals(counts, 0);
+    double[] totals = new double[TOTAL_COUNT];
+    Arrays.setAll(totals, offset -> clipped[offset] + excess[offset]);
+    double count = totals[NEGATIVES] + totals[POSITIVES];
+    double excessVariance = EXCESS_SCALE * EXCESS_SCALE * variance;
+    double labelVariance = BIN_COUNT * variance + excessVariance;
+    double sumVariance = variance + excessVariance;
+    // In units of patientSize records, the sampling variance is at most that of independent ones.
+    double[] effectiveCounts = Arrays.stream(counts).map(value -> value / patientSize).toArray();
+    double squaredSize = patientSize * patientSize;
+    PrivateEvaluation.Group binned =
+        estimateGroup(name, effectiveCounts, variance / squaredSize, /* isMechanism3= */ false);
+    return new PrivateEvaluation.Group(
+        name,
+        Math.max(0, Math.round(count)),
+        binned.auc(),
+        estimateRatio(totals[SQUARED_ERRORS], count, sumVariance, 2 * labelVariance, patientSize),
+        estimateRatio(totals[PREDICTIONS], count, sumVariance, 2 * labelVariance, patientSize),
+        estimateRate(
+            totals[POSITIVES] / patientSize,
+            totals[NEGATIVES] / patientSize,
+            labelVariance / squaredSize),
+        binned.calibration());
+  }
+
+  /** As {@link #estimateMean}, with separate noise variances and correlated records. */
+  private static @Nullable Estimate estimateRatio(
+      double sum, double count, double sumVariance, double countVariance, double patientSize) {
+    double mean = Math.clamp(sum / count, 0, 1);
+    double noiseVariance = sumVariance + countVariance * mean * mean;
+    return isMeasurable(count, countVariance)
+        ? createEstimate(mean, (patientSize * mean * (1 - mean) + noiseVariance / count) / count, 0)
+        : null;
   }
 
   /** {@code variance} is that of the noise in each of {@code counts}. */

@@ -2,10 +2,8 @@ package org.nareva.model.patient;
 
 import java.io.IOException;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.Trainer;
-import org.nareva.privacy.PatientSum;
 import org.nareva.privacy.SiteSum;
 import org.nareva.records.CompactRecords;
 import org.nareva.records.EncodedRecord;
@@ -87,13 +85,7 @@ public final class PatientTrainer implements Trainer {
         encoding == null
             ? new HistogramQuery(layout, rawIndices)
             : new NewtonQuery(encoding, model.values(), rawIndices);
-    EvaluationQuery evaluation = layout.findEvaluation().orElse(null);
-    int evaluationEnd = layout.evaluationStart + (evaluation == null ? 0 : evaluation.getLength());
-    var evaluationSum =
-        new PatientSum(
-            IntStream.range(layout.evaluationStart, evaluationEnd).toArray(),
-            new int[0],
-            new double[0]);
+    HeldOutSum evaluation = layout.findEvaluation().map(found -> new HeldOutSum(found, layout.evaluationStart)).orElse(null);
     FeatureMap featureMap = FeatureMap.fromModel(model, layout.schema);
     var scored = new EncodedRecord(layout.dimension);
     // The first record decides, so that no patient can be in both sums.
@@ -107,15 +99,18 @@ public final class PatientTrainer implements Trainer {
           }
           if (evaluation != null && isHeldOut[0]) {
             featureMap.convertRecord(record, slot -> rawIndices[slot], scored);
-            evaluation.addRecord(scored, scored.computeLogit(model.values()), evaluationSum);
+            evaluation.addRecord(scored, scored.computeLogit(model.values()));
           } else {
             query.addRecord(record);
           }
         },
         () -> {
           query.commitPatient();
-          evaluationSum.commitPatient();
+          if (evaluation != null) {
+ evaluation.commitPatient();
+}
         });
-    return query.computeTotal().concatenate(evaluationSum.computeTotal());
+    SiteSum total = query.computeTotal();
+    return evaluation == null ? total : total.concatenate(evaluation.computeTotal());
   }
 }

@@ -45,6 +45,8 @@ class CalibratedOptimizerTest {
   private static final RecordSchema SCHEMA =
       RecordSchema.create("label", null, null, List.of("ward"), List.of("age", "stay"), null);
 
+  private static final CalibratedOptimizer OPTIMIZER = new CalibratedOptimizer(DIMENSION, 0.5, CLIP_NORM, 20, SCHEMA);
+
   private Checkpoint checkpoint = CalibratedOptimizer.createInitial(DIMENSION);
 
   /**
@@ -58,7 +60,7 @@ class CalibratedOptimizerTest {
     for (double noise : new double[] {0.02, 0.5}) {
       checkpoint = CalibratedOptimizer.createInitial(DIMENSION);
       for (int remainingRounds = 19; remainingRounds >= 0; remainingRounds--) {
-        applyStep(drawNoise(random, noise), noise, remainingRounds);
+        checkpoint = OPTIMIZER.replayStep(checkpoint.optimizerState(), createStep(drawNoise(random, noise), noise), new Turnout(1, remainingRounds));
         Safetensors.writeFloats(output, RiskCalibration.applyMechanism2Label(checkpoint).weights());
         Safetensors.writeFloats(output, checkpoint.optimizerState());
       }
@@ -200,6 +202,25 @@ class CalibratedOptimizerTest {
             checkpoint.weights(), new FloatTensors(state.layout(), state.values(), metadata));
   }
 
+  /** At this noise, the step without the search shrinks the weights to a slope above 1.5. */
+  @Test
+  void lastVersionHasACalibratedSlope(@TempDir Path directory) throws IOException {
+    var random = new Random(4);
+    var records = new SyntheticRecords(0, 0, 20_000, DIMENSION);
+    var trainer = new ReadmissionTrainer(records, TrainingSettings.DEFAULT, () -> CLIP_NORM);
+    for (int remainingRounds = 19; remainingRounds >= 0; remainingRounds--) {
+      Path copy = Files.write(directory.resolve("copy"), TrainingCopy.encode(checkpoint).orElseThrow());
+      float[] update = trainer.computeUpdate(TrainingCopy.read(copy, DIMENSION), 1, TimeBudget.createUnlimited());
+      int[] aggregate = drawNoise(random, 0.4);
+      Arrays.setAll(aggregate, i -> aggregate[i] + (int) (update[i] / CLIP_NORM * FULL_SCALE));
+      applyStep(aggregate, 0.4, remainingRounds);
+    }
+
+    float[] weights = checkpoint.weights().values();
+    assertThat(new SlopeQuery(0.8).computeResponse(weights, records.toCompact())).isPositive();
+    assertThat(new SlopeQuery(1.25).computeResponse(weights, records.toCompact())).isNegative();
+  }
+
   private static int[] drawNoise(Random random, double deviation) {
     return IntStream.generate(() -> (int) (random.nextGaussian() * deviation * FULL_SCALE))
         .limit(DIMENSION)
@@ -210,11 +231,10 @@ class CalibratedOptimizerTest {
       throws IOException {
     assertThat(CalibratedOptimizer.ownsState(checkpoint.optimizerState())).isTrue();
     checkpoint =
-        new CalibratedOptimizer(DIMENSION, 0.5, CLIP_NORM, 20, SCHEMA)
-            .applyStep(
-                checkpoint.optimizerState(),
-                new Step(
-                    aggregate, DIMENSION, CLIP_NORM / FULL_SCALE, 1, noiseDeviation * FULL_SCALE),
-                new Turnout(1, remainingRounds));
+        OPTIMIZER.applyStep(checkpoint.optimizerState(), createStep(aggregate, noiseDeviation), new Turnout(1, remainingRounds));
+  }
+
+  private static Step createStep(int[] aggregate, double noiseDeviation) {
+    return new Step(aggregate, DIMENSION, CLIP_NORM / FULL_SCALE, 1, noiseDeviation * FULL_SCALE);
   }
 }

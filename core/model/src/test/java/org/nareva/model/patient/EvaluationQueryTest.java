@@ -22,7 +22,6 @@ import org.nareva.model.evaluation.Evaluation;
 import org.nareva.model.evaluation.PrivateEvaluation;
 import org.nareva.model.evaluation.PrivateEvaluation.Estimate;
 import org.nareva.privacy.Calibration;
-import org.nareva.privacy.PatientSum;
 import org.nareva.privacy.Query;
 import org.nareva.privacy.Release;
 import org.nareva.records.CodeSystem;
@@ -84,6 +83,40 @@ class EvaluationQueryTest {
     }
 
     assertThat(missCount).isLessThanOrEqualTo(5);
+  }
+
+  /**
+   * One patient in 20 has 12 records, a risk of 50% and a prediction of 27%. The others have one
+   * record, a risk of 10% and a prediction of 12%.
+   */
+  @Test
+  void intervalsCoverTheRatesOfPatientsWithManyRecords() throws IOException {
+    var random = new Random(1);
+    var query = new EvaluationQuery(SETTINGS);
+    var record = new EncodedRecord(1);
+    record.setEvaluationGroups(1);
+    double expectedRate = (19 * 0.1 + 12 * 0.5) / 31;
+    double expectedPrediction = (19 * 0.1192 + 12 * 0.2689) / 31;
+    int missCount = 0;
+    for (int trial = 0; trial < 100; trial++) {
+      var sum = new HeldOutSum(query, 0);
+      for (int patient = 0; patient < 20_000; patient++) {
+        boolean isFrequent = random.nextInt(20) == 0;
+        record.setPositive(random.nextDouble() < (isFrequent ? 0.5 : 0.1));
+        for (int row = 0; row < (isFrequent ? 12 : 1); row++) {
+          sum.addRecord(record, isFrequent ? -1 : -2);
+        }
+        sum.commitPatient();
+      }
+      PrivateEvaluation.Group group = estimateWithNoise(query, sum, random, 3, (19 + 144) / 31.0);
+      Estimate rate = group.observedRate();
+      missCount += Math.abs(rate.value() - expectedRate) > rate.margin() ? 1 : 0;
+      assertThat(rate.margin()).isLessThan(0.02f);
+      assertThat(Math.abs(group.meanPrediction().value() - expectedPrediction))
+          .isLessThan(group.meanPrediction().margin());
+    }
+
+    assertThat(missCount).isLessThanOrEqualTo(10);
   }
 
   /** Each digit of {@code expected} has the bits of a cell's subgroups. */
@@ -161,16 +194,21 @@ class EvaluationQueryTest {
   private static PrivateEvaluation.Group evaluateSample(Random random, double noise, double slope)
       throws IOException {
     var query = new EvaluationQuery(SETTINGS);
-    var sum =
-        new PatientSum(IntStream.range(0, query.getLength()).toArray(), new int[0], new double[0]);
+    var sum = new HeldOutSum(query, 0);
     var record = new EncodedRecord(1);
     record.setEvaluationGroups(1);
     for (int patient = 0; patient < 5000; patient++) {
       record.setPositive(random.nextInt(5) == 0);
       double centeredLogit = drawLogit(random, record.isPositive()) + Math.log(4);
-      query.addRecord(record, centeredLogit / slope - Math.log(4), sum);
+      sum.addRecord(record, centeredLogit / slope - Math.log(4));
       sum.commitPatient();
     }
+    return estimateWithNoise(query, sum, random, noise, 1);
+  }
+
+  private static PrivateEvaluation.Group estimateWithNoise(
+      EvaluationQuery query, HeldOutSum sum, Random random, double noise, double patientSize)
+      throws IOException {
     double[] total = new double[query.getLength()];
     sum.computeTotal()
         .roundValues(
@@ -178,6 +216,6 @@ class EvaluationQueryTest {
             (index, value) ->
                 total[index] =
                     (double) value / CALIBRATION.getGrid() + noise * random.nextGaussian());
-    return query.estimateQuality(total, noise, /* isMechanism3= */ false).groups().getFirst();
+    return query.estimateQuality(total, noise, patientSize).groups().getFirst();
   }
 }

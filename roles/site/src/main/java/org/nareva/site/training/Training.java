@@ -21,6 +21,7 @@ import org.nareva.masking.Vectors;
 import org.nareva.model.Trainer;
 import org.nareva.model.copies.TrainingCopy;
 import org.nareva.model.hospital.InterceptQuery;
+import org.nareva.model.hospital.SlopeQuery;
 import org.nareva.model.patient.PatientTrainer;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Release;
@@ -138,7 +139,7 @@ public final class Training implements AutoCloseable {
       throw new RefusedException(LAYOUT_REFUSAL);
     }
     // The server step would misread coordinate 0 of a command's update as a response.
-    if (config.getTrainer().isPresent() && InterceptQuery.findIn(model).isPresent()) {
+    if (config.getTrainer().isPresent() && (InterceptQuery.findIn(model).isPresent() || SlopeQuery.findIn(model).isPresent())) {
       throw new RefusedException(
           Reason.INVALID_MODEL,
           "[trainer] needs an averaging run: start one with 'nareva model publish', create the"
