@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -261,10 +262,10 @@ public final class NodeDirectory {
     writer.write(dataDirectory.resolve(ROSTER_FILE_NAME), roster.toBytes().toByteArray());
   }
 
-  /** Returns every set of keys that can be loaded: former, current and not yet listed. */
+  /** Returns every set of keys that can be loaded, oldest first: former, current and unlisted. */
   List<Identity> listIdentities() {
     List<Identity> identities = new ArrayList<>();
-    for (Path directory : Iterables.concat(listRenewalDirectories(), List.of(path))) {
+    for (Path directory : Iterables.concat(List.of(path), listRenewalDirectories())) {
       try {
         identities.add(Identity.load(id, directory));
       } catch (ConfigException _) {
@@ -283,7 +284,8 @@ public final class NodeDirectory {
   private List<Path> listKeyDirectories() {
     try (DirectoryStream<Path> directories =
         Files.newDirectoryStream(path, KEY_DIRECTORY_PREFIX + "*")) {
-      return Streams.stream(directories).sorted().toList();
+      return Streams.stream(directories)
+.sorted(Comparator.comparingInt((Path each) -> each.toString().length()).thenComparing(Comparator.naturalOrder())).toList();
     } catch (IOException e) {
       throw new ConfigException("cannot list " + path + ": " + e.getMessage(), e);
     }

@@ -62,6 +62,16 @@ public final class SiteHeader {
     return header;
   }
 
+  /** A site that was removed and enrolled again has no earlier keys in the roster. */
+  public static boolean hasKnownSignature(Signed header, Roster roster) {
+    try {
+      verifyEarlierSignature(header, roster);
+      return true;
+    } catch (RefusedException _) {
+      return false;
+    }
+  }
+
   /**
    * Returns whether the key of {@code site} made the signature, whether or not a roster lists it.
    */

@@ -60,7 +60,7 @@ final class HolderRound {
 
   private record DeliveredHeader(Signed document, boolean openable) {}
 
-  private record Decision(RoundSpec spec, ByteString manifestHash, Signed approval, ShareSum sum) {}
+  private record Decision(RoundSpec spec, ByteString manifest, ByteString manifestHash, Signed approval, ShareSum sum) {}
 
   HolderRound(Identity identity, Roster roster, long round, RandomGenerator random) {
     this.identity = identity;
@@ -167,9 +167,13 @@ final class HolderRound {
     ShareSum.Builder shareSum = ShareSum.newBuilder();
     Arrays.stream(sum)
         .forEach(value -> shareSum.addValues((int) (value % spec.getModulus().getValue())));
-    decision = new Decision(spec, manifest.getHash(), approval, shareSum.build());
+    decision = new Decision(spec, manifestBytes, manifest.getHash(), approval, shareSum.build());
     eraseKeyAndShares();
     return approval;
+  }
+
+  ByteString getApprovedManifest(ByteString manifestHash) {
+    return getDecision(manifestHash).manifest();
   }
 
   ShareSum unmask(ByteString manifestHash, Approvals approvals) {

@@ -16,6 +16,8 @@ import org.nareva.config.Role;
 import org.nareva.keyholder.checkpoint.CheckpointFile;
 import org.nareva.keyholder.checkpoint.CheckpointSection;
 import org.nareva.keyholder.checkpoint.CheckpointService;
+import org.nareva.keyholder.checkpoint.ApprovedHeaders;
+import org.nareva.keyholder.checkpoint.HeaderSection;
 import org.nareva.keyholder.checkpoint.HolderCheckpoint;
 import org.nareva.keyholder.checkpoint.WatermarkSection;
 import org.nareva.transport.RpcServer;
@@ -26,13 +28,15 @@ public final class KeyHolderNode implements AutoCloseable {
 
   private final RpcServer server;
   private final DrainState drain;
+  private final ApprovedHeaders headers;
   private final HolderCheckpoint checkpoint;
   private final RoundTracker rounds;
 
   private KeyHolderNode(
-      RpcServer server, DrainState drain, HolderCheckpoint checkpoint, RoundTracker rounds) {
+      RpcServer server, KeyHolderService service, HolderCheckpoint checkpoint, RoundTracker rounds) {
     this.checkpoint = checkpoint;
-    this.drain = drain;
+    drain = service.drain;
+    headers = service.headers;
     this.server = server;
     this.rounds = rounds;
   }
@@ -53,7 +57,7 @@ public final class KeyHolderNode implements AutoCloseable {
             rounds.applyEvent(
                 event, config.getRoster().getSettings().schedule(), System.nanoTime());
     Path marker = FirstStartMarker.getFile(config.getFile());
-    List<CheckpointSection> sections = List.of(new WatermarkSection());
+    List<CheckpointSection> sections = List.of(new HeaderSection(), new WatermarkSection());
     var checkpoint =
         new HolderCheckpoint(
             new CheckpointFile(config.getDataDirectory()),
@@ -65,10 +69,11 @@ public final class KeyHolderNode implements AutoCloseable {
     List<BindableService> services =
         List.of(
             service,
+            service.headers,
             WatermarkSection.createService(checkpoint),
             new CheckpointService(checkpoint, () -> FirstStartMarker.deleteMarker(marker)));
     return new KeyHolderNode(
-        RpcServer.start(config, services, interceptors), service.drain, checkpoint, rounds);
+        RpcServer.start(config, services, interceptors), service, checkpoint, rounds);
   }
 
   /** Returns the round since which a leader has needed this holder without a gap. */
@@ -92,5 +97,6 @@ public final class KeyHolderNode implements AutoCloseable {
   @Override
   public void close() {
     server.close();
+    headers.close();
   }
 }

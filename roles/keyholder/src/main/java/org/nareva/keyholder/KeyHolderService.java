@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
+import org.nareva.keyholder.checkpoint.ApprovedHeaders;
 import org.nareva.keyholder.checkpoint.HolderCheckpoint;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
@@ -39,6 +40,7 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
   private final NodeConfig config;
   private final KeyHolderState state;
   private final HolderCheckpoint checkpoint;
+  final ApprovedHeaders headers;
   final DrainState drain = new DrainState(System::nanoTime);
   private final Consumer<KeyHolderEvent> listener;
 
@@ -50,6 +52,7 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
     this.checkpoint = checkpoint;
     this.config = config;
     this.state = state;
+    headers = new ApprovedHeaders(checkpoint, config::getMembership);
     this.listener = listener;
   }
 
@@ -93,6 +96,7 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
         () -> {
           ByteString manifest = readManifest(request);
           Signed approval = state.approve(manifest);
+          headers.startStoring(manifest);
           listener.accept(new KeyHolderEvent.ManifestApproved(Hashes.compute(manifest)));
           return approval;
         });
@@ -105,6 +109,8 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
         ROUND_CALLERS,
         response,
         () -> {
+          // A site that loses its ledger must be able to find every release that was unmasked.
+          headers.storeManifest(state.getApprovedManifest(request.getManifestHash()));
           ShareSum sum = state.unmask(request.getManifestHash(), request.getApprovals());
           listener.accept(new KeyHolderEvent.ShareSumReleased(request.getManifestHash()));
           return sum;

@@ -89,6 +89,11 @@ public final class KeyHolderState {
     return getCurrent().approve(manifest);
   }
 
+  /** Returns the serialized manifest that this holder has approved, if it has that hash. */
+  synchronized ByteString getApprovedManifest(ByteString manifestHash) {
+    return getCurrent().getApprovedManifest(manifestHash);
+  }
+
   /** Returns the sum of the shares of the manifest that this holder and 4 others approved. */
   public synchronized ShareSum unmask(ByteString manifestHash, Approvals approvals) {
     return getCurrent().unmask(manifestHash, approvals);

@@ -34,6 +34,15 @@ import org.nareva.protocol.v1.RoundKeyRequest;
 import org.nareva.protocol.v1.ShareDelivery;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.UnmaskRequest;
+import io.grpc.Channel;
+import java.nio.file.Files;
+import org.nareva.storage.DurableFiles;
+import org.nareva.keyholder.checkpoint.CheckpointFile;
+import org.nareva.protocol.v1.StoredHeaders;
+import org.nareva.protocol.v1.HolderSpendsGrpc;
+import org.nareva.protocol.v1.SpendRequests;
+import org.nareva.protocol.v1.CheckpointsGrpc;
+import org.nareva.protocol.v1.SectionRequest;
 import org.nareva.transport.Channels;
 import org.nareva.transport.Refusals;
 
@@ -98,6 +107,45 @@ class KeyHolderNodeTest {
   }
 
   @Test
+  void releasesItsShareSumOnlyOnceTheHeadersAreDurable() throws IOException {
+    KeyHolderBlockingStub stub = connect("national-0");
+    List<Signed> keys = new ArrayList<>(federation.createRoundKeys(1));
+    keys.set(0, stub.getRoundKey(ROUND_1));
+    RoundSpec spec = federation.createSpec(1, MODEL_HASH, keys);
+    var sites = federation.createContributions(spec);
+    List<Signed> headers = TestFederation.getDocuments(sites);
+    ByteString manifest = TestFederation.createManifest(spec.getBytes(), headers);
+    UnmaskRequest.Builder request = UnmaskRequest.newBuilder().setManifestHash(Hashes.compute(manifest));
+    for (int index = 0; index < 5; index++) {
+      request.getApprovalsBuilder().addApprovals(ManifestApprovals.sign(federation.getHolder(index), request.getManifestHash()));
+    }
+    stub.deliverShares(TestRound.createDelivery(spec, 0, sites));
+    Path data = config.getDataDirectory();
+    DurableFiles.deleteRecursively(data);
+    Files.createFile(data);
+
+    var _ = stub.approve(ApproveRequest.newBuilder().setManifest(manifest).build());
+    assertThat(Refusals.find(catchThrowable(() -> stub.unmask(request.build()))).map(RefusedException::getReason))
+        .contains(Reason.STORAGE_FAILURE);
+
+    Files.delete(data);
+    var _ = stub.unmask(request.build());
+    assertThat(StoredHeaders.parseFrom(new CheckpointFile(data).get("section/headers")).getHeadersList())
+        .containsExactlyInAnyOrderElementsOf(headers);
+  }
+
+  /** A forged header with a high total would hide the site's true one. */
+  @Test
+  void emptyHolderGivesNoAnswerAndNoLeaderWritesItsHeaders() {
+    Channel channel = connect("national-0").getChannel();
+
+    assertThatThrownBy(() -> HolderSpendsGrpc.newBlockingStub(channel).readSpends(SpendRequests.getDefaultInstance()))
+        .hasMessageContaining("has not caught up");
+    assertThatThrownBy(() -> CheckpointsGrpc.newBlockingStub(channel).storeSection(SectionRequest.newBuilder().setName("headers").build()))
+        .hasMessageContaining("only the key holder itself");
+  }
+
+  @Test
   void refusesEveryOtherRole() {
     for (String id : List.of("region-0-site-0", "region-0-replica-0", "keyholder-1", "operator")) {
       KeyHolderBlockingStub stub = connect(id);
@@ -105,6 +153,7 @@ class KeyHolderNodeTest {
       assertUnauthorized(() -> stub.deliverShares(ShareDelivery.getDefaultInstance()));
       assertUnauthorized(() -> stub.approve(ApproveRequest.getDefaultInstance()));
       assertUnauthorized(() -> stub.unmask(UnmaskRequest.getDefaultInstance()));
+      assertUnauthorized(() -> HolderSpendsGrpc.newBlockingStub(stub.getChannel()).readSpends(SpendRequests.getDefaultInstance()));
       if (!id.equals("operator")) {
         assertUnauthorized(() -> stub.getStatus(STATUS));
       }

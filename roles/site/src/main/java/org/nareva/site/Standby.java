@@ -1,5 +1,6 @@
 package org.nareva.site;
 
+import com.google.protobuf.ByteString;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Optional;
@@ -59,7 +60,7 @@ final class Standby {
       try {
         Thread.sleep(interval);
         long latestRound =
-            site.upstream().getSpend().getHeadersList().stream()
+            site.upstream().getSpend(ByteString.EMPTY).getHeadersList().stream()
                 .mapToLong(header -> SiteHeader.parse(header).getRound())
                 .max()
                 .orElse(0);

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.function.Function;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -52,6 +53,10 @@ final class FakeRegion implements Upstream {
   volatile Duration grantValidity = GRANT_VALIDITY;
   volatile Refusal grantRefusal;
   volatile boolean passesTrials = true;
+
+  /** Maps a site's nonce to the answers that this region relays. */
+  volatile Function<ByteString, List<Signed>> keyHolders;
+
   long uploadedByteCount;
 
   private RoundView view = RoundView.getDefaultInstance();
@@ -202,8 +207,8 @@ final class FakeRegion implements Upstream {
   }
 
   @Override
-  public synchronized SpendRecord getSpend() {
-    SpendRecord.Builder record = spendRecord.toBuilder();
+  public synchronized SpendRecord getSpend(ByteString nonce) {
+    SpendRecord.Builder record = spendRecord.toBuilder().addAllHolderAnswers(keyHolders.apply(nonce));
     return (highestHeader == null ? record : record.addHeaders(highestHeader)).build();
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -49,6 +50,7 @@ public final class SiteFixture implements AutoCloseable {
 
   SiteFixture(TestFederation federation) {
     this.federation = federation;
+    region.keyHolders = nonce -> federation.createHolderAnswers(nonce, Optional.empty());
     dataDirectory = federation.site.getDataDirectory();
   }
 

@@ -10,7 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -203,18 +206,55 @@ class SpendDoubtTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the site cannot distinguish this from its first start",
-      withExceptions = MultipleFailuresError.class)
   void lostLedgerCountsAReleaseWhoseHeaderNoAggregatorReturns() throws Exception {
+    var header = Optional.of(site.readLedger().getFirst().signedHeader());
+    site.region.keyHolders = nonce -> site.federation.createHolderAnswers(nonce, header);
     deleteFiles("{ledger,spend}.*");
     site.region.clearHighestHeader();
     site.startSite();
     site.completeRound(2);
 
-    long total = readTotal();
+    assertThat(readTotal()).isEqualTo(2 * cost);
+  }
 
-    assertSoftly(softly -> softly.assertThat(total).isEqualTo(2 * cost));
+  @ParameterizedTest
+  @CsvSource({"omit", "repeat", "replay"})
+  void lostLedgerPaysNothingIfTheAggregatorsHideAHoldersAnswer(String method) throws Exception {
+    var header = Optional.of(site.readLedger().getFirst().signedHeader());
+    Signed oldAnswer =
+        site.federation.createHolderAnswers(ByteString.copyFromUtf8("old"), Optional.empty()).getFirst();
+    site.region.keyHolders =
+        nonce -> {
+          List<Signed> answers = new ArrayList<>(site.federation.createHolderAnswers(nonce, header));
+          switch (method) {
+            case "omit" -> answers.removeFirst();
+            case "repeat" -> answers.set(0, answers.getLast());
+            default -> answers.set(0, oldAnswer);
+          }
+          return answers;
+        };
+    deleteFiles("{ledger,spend}.*");
+    site.region.clearHighestHeader();
+    site.startSite();
+
+    site.publishView(2, Phase.PHASE_COLLECTING);
+
+    assertThat(site.region.awaitDecline(2)).isEqualTo(Reason.TOO_FEW_KEY_HOLDERS);
+    assertThat(site.readLedger()).isEmpty();
+  }
+
+  @Test
+  void headerThatOneHolderInventsIsIgnored() throws Exception {
+    var forged =
+        Optional.of(
+            SiteHeader.sign(
+                site.federation.nodes.loadNode("keyholder-0").getIdentity(),
+                site.readLedger().getFirst().getHeader().toBuilder().setTotalSpent(99 * cost).build()));
+    site.region.keyHolders = nonce -> site.federation.createHolderAnswers(nonce, forged);
+    site.startSite();
+    site.completeRound(2);
+
+    assertThat(readTotal()).isEqualTo(2 * cost);
   }
 
   @Test
@@ -237,9 +277,6 @@ class SpendDoubtTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a site that was removed cannot distinguish its renewed keys from its former ones",
-      withExceptions = MultipleFailuresError.class)
   void siteThatWasRemovedWaitsForTheRosterOfItsRenewalWithoutADoubt(@TempDir Path directory)
       throws Exception {
     NodeConfig config = site.federation.site;
@@ -278,9 +315,6 @@ class SpendDoubtTest {
 
   /** An operator can resolve a doubt, but no newer roster will list that key. */
   @Test
-  @ExpectedToFail(
-      value = "a key that a roster of format 1 replaced is taken for a pending renewal",
-      withExceptions = MultipleFailuresError.class)
   void headerUnderAKeyThatFormat1ReplacedRaisesADoubt() throws Exception {
     NodeConfig config = site.federation.site;
     site.region.setHighestHeader(signSecondRelease(config.getSelf()));

@@ -7,6 +7,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import org.nareva.documents.HolderAnswers;
+import org.nareva.protocol.v1.SpendRequest;
 import java.util.stream.Stream;
 import org.nareva.config.FederationDirectory;
 import org.nareva.config.FederationFile;
@@ -117,6 +120,15 @@ public final class TestFederation {
   List<Signed> createRoundKeys(long round) {
     return holders.stream()
         .map(holder -> RoundKeys.sign(holder, roster, round, roundKey.getPublicKey()))
+        .toList();
+  }
+
+  /** Returns the answers of 5 holders, of which only the first has {@code header}. */
+  List<Signed> createHolderAnswers(ByteString nonce, Optional<Signed> header) {
+    SpendRequest request = SpendRequest.newBuilder().setSiteId(SITE_ID).setNonce(nonce).build();
+    return holders.stream()
+        .limit(Roster.KEY_THRESHOLD)
+        .map(holder -> HolderAnswers.sign(holder, roster, request, header.filter(_ -> holder.equals(holders.getFirst()))))
         .toList();
   }
 

@@ -132,8 +132,8 @@ public final class GroupClient implements Upstream {
   }
 
   @Override
-  public SpendRecord getSpend() throws InterruptedException {
-    return getSpend(selfId, Operation.NO_TIMEOUT);
+  public SpendRecord getSpend(ByteString nonce) throws InterruptedException {
+    return getSpend(selfId, nonce, Operation.NO_TIMEOUT);
   }
 
   /**
@@ -141,8 +141,8 @@ public final class GroupClient implements Upstream {
    *
    * @throws UnavailableException if no leader answers within {@code timeout}
    */
-  public SpendRecord getSpend(String siteId, Duration timeout) throws InterruptedException {
-    SpendRequest request = SpendRequest.newBuilder().setSiteId(siteId).build();
+  public SpendRecord getSpend(String siteId, ByteString nonce, Duration timeout) throws InterruptedException {
+    SpendRequest request = SpendRequest.newBuilder().setSiteId(siteId).setNonce(nonce).build();
     return callLeader(AggregatorGrpc.getGetSpendMethod(), request, timeout);
   }
 

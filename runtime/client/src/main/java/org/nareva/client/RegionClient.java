@@ -1,5 +1,6 @@
 package org.nareva.client;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,8 +35,8 @@ public final class RegionClient implements Upstream {
   }
 
   @Override
-  public SpendRecord getSpend() throws InterruptedException {
-    return getClient().getSpend();
+  public SpendRecord getSpend(ByteString nonce) throws InterruptedException {
+    return getClient().getSpend(nonce);
   }
 
   @Override

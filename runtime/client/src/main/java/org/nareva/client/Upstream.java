@@ -1,5 +1,6 @@
 package org.nareva.client;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -44,8 +45,8 @@ public interface Upstream extends AutoCloseable {
    */
   void subscribe(Subscriber subscriber) throws InterruptedException;
 
-  /** Returns the aggregators' record of the calling site's spend. */
-  SpendRecord getSpend() throws InterruptedException;
+  /** Returns the aggregators' record of the calling site's spend, and the key holders' answers to {@code nonce} unless that is empty. */
+  SpendRecord getSpend(ByteString nonce) throws InterruptedException;
 
   /**
    * Asks until the region grants the payment.

@@ -195,7 +195,7 @@ class RosterChangesTest {
       national.adoptRoster(roster, DurableFiles::write);
 
       assertThat(nationalClients.getClient("region-0").reachesLeader(TIMEOUT)).isTrue();
-      assertThat(siteClient.getSpend()).isEqualTo(SpendRecord.getDefaultInstance());
+      assertThat(siteClient.getSpend(ByteString.EMPTY)).isEqualTo(SpendRecord.getDefaultInstance());
     }
   }
 

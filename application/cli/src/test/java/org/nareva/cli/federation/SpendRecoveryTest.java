@@ -172,6 +172,27 @@ class SpendRecoveryTest {
     assertThat(runSuccessfully("ledger", getNode(otherIds.getFirst()))).doesNotContain("assumed");
   }
 
+  /** The later rounds are in no aggregator's data, and the key holders have restarted. */
+  @Test
+  void unmaskedReleasesSurviveTheRollbackOfEverySiteAndAggregator() throws Exception {
+    provisionFederation(List.of(8), LARGE_ROUND_COUNT, TIMEOUT);
+    List<String> ids = Stream.concat(regionNodeIds.stream(), Stream.of(NATIONAL_ID)).toList();
+    federation.startNodes();
+    trainAndPause(siteIds);
+    backUpData(ids, "backup");
+    trainAndPause(siteIds);
+    long expectedTotal = readLedger(siteIds.getFirst()).totalSpent();
+    stopNodes(federation.roster.getKeyHolders().stream().map(Member::id).toList());
+    federation.startKeyHolders();
+
+    replaceData(ids, "backup");
+
+    for (String id : siteIds) {
+      waitUntil(() -> readLedger(id).totalSpent() == expectedTotal);
+      assertExactSpend(id);
+    }
+  }
+
   @Test
   void manifestsOfFormat1GiveExactSpendWithoutLedgerAndRegion() throws Exception {
     Format1Fixture fixture = Format1Fixture.extract(directory.resolve("fixture"));

@@ -58,13 +58,24 @@ public final class HolderConnections implements HolderCalls, AutoCloseable {
       Predicate<Collection<T>> isEnough,
       Duration linger)
       throws InterruptedException {
+    return callChannels(
+        holders, (holder, channel) -> call.apply(holder, new RemoteHolder(channel)), isEnough, linger);
+  }
+
+  /** As {@link #callAll}, for any service of the key holders. */
+  public <T> Replies<T> callChannels(
+      List<Member> holders,
+      BiFunction<Member, ManagedChannel, T> call,
+      Predicate<Collection<T>> isEnough,
+      Duration linger)
+      throws InterruptedException {
     var replies = new Replies<T>(new TreeMap<>(), new TreeMap<>());
     BlockingQueue<Runnable> outcomes = new LinkedBlockingQueue<>();
     for (Member holder : holders) {
       Thread.startVirtualThread(
           () -> {
             try {
-              T result = call.apply(holder, new RemoteHolder(getChannel(holder)));
+              T result = call.apply(holder, getChannel(holder));
               outcomes.add(() -> replies.results().put(holder.id(), result));
             } catch (RuntimeException e) {
               outcomes.add(() -> replies.refusals().put(holder.id(), convertToRefusal(e)));

@@ -39,7 +39,8 @@ public final class GroupCommit<T, R> {
     this(sender, weigher, fullWeight, MAX_DELAY);
   }
 
-  GroupCommit(Sender<T, R> sender, ToIntFunction<T> weigher, int fullWeight, Duration maxDelay) {
+  /** The next batch is sent after at most {@code maxDelay}. */
+  public GroupCommit(Sender<T, R> sender, ToIntFunction<T> weigher, int fullWeight, Duration maxDelay) {
     this.maxDelay = maxDelay;
     this.sender = sender;
     this.weigher = weigher;

@@ -147,10 +147,10 @@ public final class NationalRole implements TierRole {
 
   @Override
   public void bindMethods(MethodBinder binder, Authorizer authorizer) {
-    var spends = new SpendRegistry(replica);
+    var spends = new SpendRegistry(replica, holderConnections);
     binder.bindUnary(
         AggregatorGrpc.getGetSpendMethod(),
-        request -> spends.getSpend(authorizer.requireChildAtLeader(), request.getSiteId()));
+        request -> spends.getSpend(authorizer.requireChildAtLeader(), request));
     binder.bindUnary(
         AggregatorGrpc.getRecordHeadersMethod(),
         batch -> spends.recordHeaders(authorizer.requireChildAtLeader(), batch));

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.rounds;
 
+import com.google.protobuf.ByteString;
 import com.google.common.collect.Sets;
 import io.grpc.BindableService;
 import java.io.IOException;
@@ -128,7 +129,7 @@ public final class RegionalRole implements TierRole {
         AggregatorGrpc.getRequestGrantMethod(),
         request -> grants.handleRequest(authorizer.requireChildAtLeader(), request));
     binder.bindUnary(
-        AggregatorGrpc.getGetSpendMethod(), _ -> getSpend(authorizer.requireChildAtLeader()));
+        AggregatorGrpc.getGetSpendMethod(), request -> getSpend(authorizer.requireChildAtLeader(), request.getNonce()));
   }
 
   @Override
@@ -173,8 +174,8 @@ public final class RegionalRole implements TierRole {
   }
 
   /** Returns what both tiers know of the site's spend. Both reads are linearizable. */
-  private SpendRecord getSpend(String siteId) throws InterruptedException {
-    SpendRecord record = fetchNationalSpend(siteId);
+  private SpendRecord getSpend(String siteId, ByteString nonce) throws InterruptedException {
+    SpendRecord record = fetchNationalSpend(siteId, nonce);
     return SpendRecords.mergeRegional(replica.readLinearizable(), siteId, record);
   }
 
@@ -182,7 +183,7 @@ public final class RegionalRole implements TierRole {
     List<String> siteIds = replica.getRoster().getSites(regionId).stream().map(Member::id).toList();
     Map<String, SpendRecord> records = new HashMap<>();
     for (String siteId : check.siteIds()) {
-      records.put(siteId, fetchNationalSpend(siteId));
+      records.put(siteId, fetchNationalSpend(siteId, ByteString.EMPTY));
     }
     Optional<Command> command =
         LostReceipts.createCommand(replica.readLinearizable(), check.round(), records, siteIds);
@@ -191,9 +192,9 @@ public final class RegionalRole implements TierRole {
     }
   }
 
-  private SpendRecord fetchNationalSpend(String siteId) throws InterruptedException {
+  private SpendRecord fetchNationalSpend(String siteId, ByteString nonce) throws InterruptedException {
     try {
-      return national.getSpend(siteId, SPEND_TIMEOUT);
+      return national.getSpend(siteId, nonce, SPEND_TIMEOUT);
     } catch (UnavailableException e) {
       throw new RefusedException(Reason.BUSY, "the national tier did not return the spend");
     }

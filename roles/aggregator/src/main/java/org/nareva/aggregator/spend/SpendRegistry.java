@@ -25,17 +25,21 @@ import org.nareva.protocol.v1.HeaderBatchReply;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SpendRecord;
+import org.nareva.protocol.v1.SpendRequest;
+import org.nareva.aggregator.checkpoint.HolderConnections;
 
 /** The national leader's handlers for recording and reading the sites' spends. */
 public final class SpendRegistry {
   private record RosterTerms(long version, Set<String> siteIds, long allowance) {}
 
   private final LocalReplica replica;
+  private final HolderSpendReader holderSpends;
   private final Map<CommittedRoster, RosterTerms> termsCache = new HashMap<>();
   private final Format1Headers format1Headers = new Format1Headers();
 
-  public SpendRegistry(LocalReplica replica) {
+  public SpendRegistry(LocalReplica replica, HolderConnections holders) {
     this.replica = replica;
+    holderSpends = new HolderSpendReader(holders, replica::getRoster);
   }
 
   public HeaderBatchReply recordHeaders(String regionId, HeaderBatch batch)
@@ -56,9 +60,12 @@ public final class SpendRegistry {
     return SpendRecords.createBatchReply(replica.getState(), batch);
   }
 
-  public SpendRecord getSpend(String regionId, String siteId)
+  public SpendRecord getSpend(String regionId, SpendRequest request)
       throws IOException, InterruptedException {
+    String siteId = request.getSiteId();
     requireSiteOf(regionId, siteId);
+    List<Signed> holderAnswers =
+        request.getNonce().isEmpty() ? List.of() : holderSpends.readAnswers(request);
     GroupState state = replica.readLinearizable();
     List<RosterTerms> rosters = state.getMissedRoundsCount() == 0 ? List.of() : readTerms(state);
     boolean mayBeInLostRoster =
@@ -80,7 +87,7 @@ public final class SpendRegistry {
     if (record.getHeadersCount() == 0 && record.getUnrecordedCount() > 0) {
       format1Headers.findHeader(state, replica.getPayloads(), siteId).ifPresent(record::addHeaders);
     }
-    return record.build();
+    return record.addAllHolderAnswers(holderAnswers).build();
   }
 
   /** Synchronized, so that sites that start together cause one read of each roster. */

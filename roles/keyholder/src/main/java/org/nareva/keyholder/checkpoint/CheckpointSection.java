@@ -11,6 +11,11 @@ import org.nareva.config.Roster;
 public interface CheckpointSection {
   String getName();
 
+  /** Returns false if only the holder itself may offer a value. */
+  default boolean acceptsLeaderWrites() {
+    return true;
+  }
+
   /**
    * Returns the value to store after {@code offered} arrives, which may be a repeated or late one.
    *

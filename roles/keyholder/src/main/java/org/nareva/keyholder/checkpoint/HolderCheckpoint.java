@@ -295,6 +295,11 @@ public final class HolderCheckpoint implements CheckpointHolder {
 
   @Override
   public synchronized Vote storeSection(SectionRequest request) {
+    CheckpointSection section = sections.get(request.getName());
+    require(
+        section == null || section.acceptsLeaderWrites(),
+        Reason.MALFORMED,
+        "only the key holder itself writes this section");
     saveState(
         enterEstablishedEpoch(request.getEpoch(), request.getReportsList()),
         mergeSection(request.getName(), request.getValue()));

@@ -9,6 +9,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
+import org.nareva.config.ConfigException;
 import org.jspecify.annotations.Nullable;
 import org.nareva.documents.SiteHeader;
 import org.nareva.protocol.v1.Header;
@@ -26,6 +28,9 @@ import org.nareva.storage.DurableFiles;
 public final class Ledger implements AutoCloseable {
   public static final String FILE_NAME = "ledger.db";
   public static final int FORMAT_VERSION = LedgerSchema.FORMAT_VERSION;
+
+  private static final Pattern NETWORK_FILE_SYSTEM =
+      Pattern.compile("nfs4?|cifs|smb3|smbfs|afs|afpfs|ceph|lustre|fuse\\.(ceph-fuse|glusterfs|sshfs)");
 
   private final Path dataDirectory;
   private final LedgerLoader loader;
@@ -51,6 +56,7 @@ public final class Ledger implements AutoCloseable {
   /** Opens the ledger of {@code siteId} for writing. Creates it, or migrates an older format. */
   public static Ledger open(Path dataDirectory, String siteId) throws IOException {
     Path file = dataDirectory.resolve(FILE_NAME);
+    requireLocalFileSystem(file, Files.getFileStore(Files.exists(file) ? file : dataDirectory).type());
     if (Files.notExists(file)) {
       createDatabase(file, siteId);
     }
@@ -373,6 +379,15 @@ public final class Ledger implements AutoCloseable {
     LedgerOwner.requireSiteId(
         dataDirectory.resolve(HighWaterMark.FILE_NAME), header.getSiteId(), contents.siteId());
     return contents.computeState().isBehind(header);
+  }
+
+  /** A write-ahead log needs shared memory, which processes on two machines do not have. */
+  static void requireLocalFileSystem(Path file, String fileSystemType) {
+    if (NETWORK_FILE_SYSTEM.matcher(fileSystemType).matches()) {
+      throw new ConfigException(
+          "%s is on a network file system (%s), where SQLite can lose commits; stop the site, and move its data_directory to a local disk or a block volume"
+              .formatted(file, fileSystemType));
+    }
   }
 
   /** Creates {@code file} atomically, so that a database without tables is always corrupt. */

@@ -71,13 +71,18 @@ record LedgerLoader(Path file) {
   }
 
   private boolean isClosedAndUnchanged(FileStamp stamp) throws IOException {
-    return Files.notExists(Path.of(file.toRealPath() + "-wal"))
+    return Files.notExists(getLogFile())
         && stamp.equals(FileStamp.read(file));
+  }
+
+  /** SQLite keeps the log beside the target of a symbolic link. */
+  private Path getLogFile() throws IOException {
+    return Path.of(file.toRealPath() + "-wal");
   }
 
   private byte[] readLog() throws IOException {
     try {
-      return Files.readAllBytes(Path.of(file + "-wal"));
+      return Files.readAllBytes(getLogFile());
     } catch (NoSuchFileException _) {
       return new byte[0];
     }

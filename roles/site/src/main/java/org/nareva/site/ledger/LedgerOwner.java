@@ -38,16 +38,6 @@ public final class LedgerOwner {
     }
   }
 
-  /** A site that was removed and enrolled again has no earlier keys in the roster. */
-  public static boolean hasKnownSignature(Signed header, Roster roster) {
-    try {
-      SiteHeader.verifyEarlierSignature(header, roster);
-      return true;
-    } catch (RefusedException _) {
-      return false;
-    }
-  }
-
   /**
    * Returns whether {@code header} may raise {@code ledger} without an operator. A replaced key may
    * be stolen, so it suffices only for a ledger that does not end in a release that it drew.
@@ -94,7 +84,7 @@ public final class LedgerOwner {
     boolean hasAllKeys =
         roster.getVersion() == 1 || (hasFormat4Release && !roster.wasSiteRemoved(siteId));
     if (hasAllKeys
-        && signed.stream().noneMatch(entry -> hasKnownSignature(entry.signedHeader(), roster))) {
+        && signed.stream().noneMatch(entry -> SiteHeader.hasKnownSignature(entry.signedHeader(), roster))) {
       throw new IOException(
           ("%s belongs to another federation named %s: no key of %s in roster %d signed it."
                   + " If it is this site's own, keep it and install the current roster")

@@ -46,7 +46,7 @@ public record SpendReconciler(String siteId, Roster roster, long allowance) {
       }
       if (state.isBehind(header)
           && (hasLostEntries
-              ? LedgerOwner.hasKnownSignature(signed, roster)
+              ? SiteHeader.hasKnownSignature(signed, roster)
               : LedgerOwner.canAdoptHeader(ledger, signed, roster))) {
         adopted.add(new LedgerEntry(Origin.ADOPTED, signed, now, null));
         state = state.withEntry(adopted.getLast());

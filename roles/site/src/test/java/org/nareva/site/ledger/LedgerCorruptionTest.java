@@ -83,6 +83,24 @@ class LedgerCorruptionTest {
   }
 
   @Test
+  void olderLogBesideTheTargetOfASymbolicLinkIsRefused() throws IOException {
+    Map<String, byte[]> files = createKilledLedger(1);
+    files.put(DATABASE, createBackup(RELEASE_COUNT));
+    Path target = writeFiles(files);
+    Path linked = Files.createDirectory(directory.resolve("linked"));
+    Files.createSymbolicLink(linked.resolve(DATABASE), target.resolve(DATABASE));
+
+    assertThatThrownBy(() -> Ledger.readState(linked)).isInstanceOf(CorruptLedgerException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nfs4", "cifs", "fuse.sshfs"})
+  void networkFileSystemIsRefused(String type) {
+    assertThatThrownBy(() -> Ledger.requireLocalFileSystem(directory, type))
+        .hasMessageContaining("network file system (" + type + ")");
+  }
+
+  @Test
   void migratesFormat1WithLogOfKilledSite() throws IOException {
     Path copy = writeFiles(createKilledFormat1Ledger());
     List<LedgerEntry> entries = Ledger.readEntries(copy);

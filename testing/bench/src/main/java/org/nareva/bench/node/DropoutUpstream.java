@@ -1,5 +1,6 @@
 package org.nareva.bench.node;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -90,8 +91,8 @@ final class DropoutUpstream implements Upstream {
   }
 
   @Override
-  public SpendRecord getSpend() throws InterruptedException {
-    return delegate.getSpend();
+  public SpendRecord getSpend(ByteString nonce) throws InterruptedException {
+    return delegate.getSpend(nonce);
   }
 
   @Override
