@@ -2,6 +2,7 @@ package org.nareva.model.patient;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.ModelFile;
 import org.nareva.model.ServerOptimizer;
@@ -40,6 +42,7 @@ import org.nareva.records.RecordSchema;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.Safetensors;
+import org.opentest4j.MultipleFailuresError;
 
 /** Trains on tables whose true log-odds are known. Every site has the same records. */
 class NewtonOptimizerTest {
@@ -84,6 +87,25 @@ class NewtonOptimizerTest {
         });
 
     assertThat(computeLogitError(trainModel(20))).isLessThan(0.1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "averaged totals and the prior hold very large weights back",
+      withExceptions = MultipleFailuresError.class)
+  void nearlySeparableTableIsNotUndertrained() throws IOException {
+    createTable(
+        List.of(),
+        List.of("x"),
+        List.of(),
+        _ -> {
+          double score = random.nextGaussian();
+          return new Row(-10 + 8 * score, Double.toString(score));
+        });
+
+    double error = computeLogitError(trainModel(20));
+
+    assertSoftly(softly -> softly.assertThat(error).isLessThan(2));
   }
 
   /** The 25 cells of a laboratory panel are empty together. */

@@ -258,8 +258,8 @@ public record FederationStatus(
   }
 
   /**
-   * The others must be a connected majority, and the start-up fence needs an answer from each of
-   * them.
+   * The others must be a connected majority. All must answer, or the start would also depend on the
+   * tier above.
    */
   private static Replica createReplica(Member member, List<Member> group, NodeStatuses replies) {
     Map<String, ReplicaStatus> replicas = replies.replicas();
@@ -310,7 +310,10 @@ public record FederationStatus(
         status.getUnmasked()
             ? "unmasked"
             : status.getApproved() ? "approved" : status.getRound() > 0 ? "key issued" : "idle";
-    String fault = replies.getCurrentHolders().containsKey(id) ? "isolated" : "old roster";
+    String fault =
+        !replies.getCurrentHolders().containsKey(id)
+            ? "old roster"
+            : status.getIsEmpty() ? "empty" : "isolated";
     return new Holder(
         id,
         usableHolders.containsKey(id) ? state : fault,
