@@ -103,7 +103,7 @@ public final class HolderAnswers {
         .sorted(HEADER_ORDER.reversed())
         .filter(
             header ->
-                Collections.frequency(headers, header) >= HolderReports.HONEST_WITNESS_COUNT
+                Collections.frequency(headers, header) >= HolderReports.MIN_TRUSTED_COUNT
                     || isAuthentic.test(header))
         .findFirst();
   }

@@ -29,7 +29,7 @@ public final class HolderReports {
   private static final String DOMAIN = "nareva.holder-report.v1";
 
   /** One of this many holders is honest. */
-  private static final int MIN_TRUSTED_COUNT = Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD + 1;
+  static final int MIN_TRUSTED_COUNT = Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD + 1;
 
   private HolderReports() {}
 
