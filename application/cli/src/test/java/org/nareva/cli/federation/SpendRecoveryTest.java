@@ -12,7 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Map;
+import org.nareva.keyholder.checkpoint.CheckpointFile;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -152,6 +155,7 @@ class SpendRecoveryTest {
     trainAndPause(siteIds);
     backUpData(List.of(NATIONAL_ID), "backup");
     trainAndPause(siteIds);
+    clearHolderHeaders();
 
     replaceData(
         Stream.of(regionNodeIds, otherIds, List.of(NATIONAL_ID)).flatMap(List::stream).toList(),
@@ -320,6 +324,7 @@ class SpendRecoveryTest {
     federation.startNodes();
     trainAndPause(siteIds);
     installBudget(8, 10 * LARGE_ROUND_COUNT);
+    clearHolderHeaders();
 
     replaceData(Stream.concat(regionNodeIds.stream(), Stream.of(NATIONAL_ID)).toList(), "absent");
     resolveDoubts(siteIds, "--accept-max-spend");
@@ -385,6 +390,15 @@ class SpendRecoveryTest {
           .filteredOn(site -> site.id().equals(id))
           .map(SiteStatus::epsilonSpent)
           .containsExactly(expectedEpsilon);
+    }
+  }
+
+  /** Leaves the key holders without the releases so far, as if none had been unmasked. */
+  private void clearHolderHeaders() throws Exception {
+    for (Member holder : federation.roster.getKeyHolders()) {
+      federation.stopNode(holder.id());
+      new CheckpointFile(getData(holder.id())).putAll(Map.of("section/headers", ByteString.EMPTY));
+      federation.startNode(holder.id());
     }
   }
 
