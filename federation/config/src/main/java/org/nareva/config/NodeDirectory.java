@@ -285,7 +285,10 @@ public final class NodeDirectory {
     try (DirectoryStream<Path> directories =
         Files.newDirectoryStream(path, KEY_DIRECTORY_PREFIX + "*")) {
       return Streams.stream(directories)
-.sorted(Comparator.comparingInt((Path each) -> each.toString().length()).thenComparing(Comparator.naturalOrder())).toList();
+          .sorted(
+              Comparator.comparingInt((Path each) -> each.toString().length())
+                  .thenComparing(Comparator.naturalOrder()))
+          .toList();
     } catch (IOException e) {
       throw new ConfigException("cannot list " + path + ": " + e.getMessage(), e);
     }

@@ -38,7 +38,8 @@ public final class HolderAnswers {
 
   private HolderAnswers() {}
 
-  public static Signed sign(Identity holder, Roster roster, SpendRequest request, Optional<Signed> header) {
+  public static Signed sign(
+      Identity holder, Roster roster, SpendRequest request, Optional<Signed> header) {
     HolderSpend.Builder answer =
         HolderSpend.newBuilder()
             .setHolderId(holder.getId())
@@ -52,11 +53,13 @@ public final class HolderAnswers {
   public static HolderSpend verifyAnswer(Signed document, SpendRequest request, Roster roster) {
     HolderSpend answer = Documents.parseBody(HolderSpend.parser(), document, "the answer");
     Documents.requireSignature(
-        Documents.getMember(roster, answer.getHolderId(), Role.KEY_HOLDER, Reason.INVALID_SIGNATURE),
+        Documents.getMember(
+            roster, answer.getHolderId(), Role.KEY_HOLDER, Reason.INVALID_SIGNATURE),
         DOMAIN,
         document);
     require(
-        answer.getFederation().equals(roster.getFederation()) && answer.getRequest().equals(request),
+        answer.getFederation().equals(roster.getFederation())
+            && answer.getRequest().equals(request),
         Reason.INVALID_SIGNATURE,
         "the answer of %s is for another request",
         answer.getHolderId());

@@ -60,7 +60,12 @@ final class HolderRound {
 
   private record DeliveredHeader(Signed document, boolean openable) {}
 
-  private record Decision(RoundSpec spec, ByteString manifest, ByteString manifestHash, Signed approval, ShareSum sum) {}
+  private record Decision(
+      RoundSpec spec,
+      ByteString manifest,
+      ByteString manifestHash,
+      Signed approval,
+      ShareSum sum) {}
 
   HolderRound(Identity identity, Roster roster, long round, RandomGenerator random) {
     this.identity = identity;

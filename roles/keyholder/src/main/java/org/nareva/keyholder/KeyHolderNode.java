@@ -13,10 +13,10 @@ import java.util.function.Consumer;
 import org.nareva.config.FirstStartMarker;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
+import org.nareva.keyholder.checkpoint.ApprovedHeaders;
 import org.nareva.keyholder.checkpoint.CheckpointFile;
 import org.nareva.keyholder.checkpoint.CheckpointSection;
 import org.nareva.keyholder.checkpoint.CheckpointService;
-import org.nareva.keyholder.checkpoint.ApprovedHeaders;
 import org.nareva.keyholder.checkpoint.HeaderSection;
 import org.nareva.keyholder.checkpoint.HolderCheckpoint;
 import org.nareva.keyholder.checkpoint.WatermarkSection;
@@ -33,7 +33,10 @@ public final class KeyHolderNode implements AutoCloseable {
   private final RoundTracker rounds;
 
   private KeyHolderNode(
-      RpcServer server, KeyHolderService service, HolderCheckpoint checkpoint, RoundTracker rounds) {
+      RpcServer server,
+      KeyHolderService service,
+      HolderCheckpoint checkpoint,
+      RoundTracker rounds) {
     this.checkpoint = checkpoint;
     drain = service.drain;
     headers = service.headers;

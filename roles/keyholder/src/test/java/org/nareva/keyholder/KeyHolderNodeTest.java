@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.nareva.documents.testing.TestFederation.MODEL_HASH;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Channel;
 import io.grpc.ManagedChannel;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,26 +25,24 @@ import org.nareva.documents.ManifestApprovals;
 import org.nareva.documents.RoundManifest;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.testing.TestFederation;
+import org.nareva.keyholder.checkpoint.CheckpointFile;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.ApproveRequest;
+import org.nareva.protocol.v1.CheckpointsGrpc;
+import org.nareva.protocol.v1.HolderSpendsGrpc;
 import org.nareva.protocol.v1.KeyHolderGrpc;
 import org.nareva.protocol.v1.KeyHolderGrpc.KeyHolderBlockingStub;
 import org.nareva.protocol.v1.KeyHolderStatusRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundKeyRequest;
+import org.nareva.protocol.v1.SectionRequest;
 import org.nareva.protocol.v1.ShareDelivery;
 import org.nareva.protocol.v1.Signed;
-import org.nareva.protocol.v1.UnmaskRequest;
-import io.grpc.Channel;
-import java.nio.file.Files;
-import org.nareva.storage.DurableFiles;
-import org.nareva.keyholder.checkpoint.CheckpointFile;
-import org.nareva.protocol.v1.StoredHeaders;
-import org.nareva.protocol.v1.HolderSpendsGrpc;
 import org.nareva.protocol.v1.SpendRequests;
-import org.nareva.protocol.v1.CheckpointsGrpc;
-import org.nareva.protocol.v1.SectionRequest;
+import org.nareva.protocol.v1.StoredHeaders;
+import org.nareva.protocol.v1.UnmaskRequest;
+import org.nareva.storage.DurableFiles;
 import org.nareva.transport.Channels;
 import org.nareva.transport.Refusals;
 
@@ -115,9 +115,13 @@ class KeyHolderNodeTest {
     var sites = federation.createContributions(spec);
     List<Signed> headers = TestFederation.getDocuments(sites);
     ByteString manifest = TestFederation.createManifest(spec.getBytes(), headers);
-    UnmaskRequest.Builder request = UnmaskRequest.newBuilder().setManifestHash(Hashes.compute(manifest));
+    UnmaskRequest.Builder request =
+        UnmaskRequest.newBuilder().setManifestHash(Hashes.compute(manifest));
     for (int index = 0; index < 5; index++) {
-      request.getApprovalsBuilder().addApprovals(ManifestApprovals.sign(federation.getHolder(index), request.getManifestHash()));
+      request
+          .getApprovalsBuilder()
+          .addApprovals(
+              ManifestApprovals.sign(federation.getHolder(index), request.getManifestHash()));
     }
     stub.deliverShares(TestRound.createDelivery(spec, 0, sites));
     Path data = config.getDataDirectory();
@@ -125,12 +129,16 @@ class KeyHolderNodeTest {
     Files.createFile(data);
 
     var _ = stub.approve(ApproveRequest.newBuilder().setManifest(manifest).build());
-    assertThat(Refusals.find(catchThrowable(() -> stub.unmask(request.build()))).map(RefusedException::getReason))
+    assertThat(
+            Refusals.find(catchThrowable(() -> stub.unmask(request.build())))
+                .map(RefusedException::getReason))
         .contains(Reason.STORAGE_FAILURE);
 
     Files.delete(data);
     var _ = stub.unmask(request.build());
-    assertThat(StoredHeaders.parseFrom(new CheckpointFile(data).get("section/headers")).getHeadersList())
+    assertThat(
+            StoredHeaders.parseFrom(new CheckpointFile(data).get("section/headers"))
+                .getHeadersList())
         .containsExactlyInAnyOrderElementsOf(headers);
   }
 
@@ -139,9 +147,15 @@ class KeyHolderNodeTest {
   void emptyHolderGivesNoAnswerAndNoLeaderWritesItsHeaders() {
     Channel channel = connect("national-0").getChannel();
 
-    assertThatThrownBy(() -> HolderSpendsGrpc.newBlockingStub(channel).readSpends(SpendRequests.getDefaultInstance()))
+    assertThatThrownBy(
+            () ->
+                HolderSpendsGrpc.newBlockingStub(channel)
+                    .readSpends(SpendRequests.getDefaultInstance()))
         .hasMessageContaining("has not caught up");
-    assertThatThrownBy(() -> CheckpointsGrpc.newBlockingStub(channel).storeSection(SectionRequest.newBuilder().setName("headers").build()))
+    assertThatThrownBy(
+            () ->
+                CheckpointsGrpc.newBlockingStub(channel)
+                    .storeSection(SectionRequest.newBuilder().setName("headers").build()))
         .hasMessageContaining("only the key holder itself");
   }
 
@@ -153,7 +167,10 @@ class KeyHolderNodeTest {
       assertUnauthorized(() -> stub.deliverShares(ShareDelivery.getDefaultInstance()));
       assertUnauthorized(() -> stub.approve(ApproveRequest.getDefaultInstance()));
       assertUnauthorized(() -> stub.unmask(UnmaskRequest.getDefaultInstance()));
-      assertUnauthorized(() -> HolderSpendsGrpc.newBlockingStub(stub.getChannel()).readSpends(SpendRequests.getDefaultInstance()));
+      assertUnauthorized(
+          () ->
+              HolderSpendsGrpc.newBlockingStub(stub.getChannel())
+                  .readSpends(SpendRequests.getDefaultInstance()));
       if (!id.equals("operator")) {
         assertUnauthorized(() -> stub.getStatus(STATUS));
       }

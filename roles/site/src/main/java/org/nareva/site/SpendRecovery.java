@@ -6,32 +6,37 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
 import org.nareva.config.Identity;
-import org.nareva.documents.HolderAnswers;
-import org.nareva.protocol.v1.SpendRequest;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Roster;
+import org.nareva.documents.HolderAnswers;
 import org.nareva.documents.SiteHeader;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SpendRecord;
+import org.nareva.protocol.v1.SpendRequest;
 import org.nareva.site.ledger.Ledger;
 import org.nareva.site.ledger.LedgerEntry;
-import org.nareva.site.ledger.LedgerOwner;
 import org.nareva.site.ledger.LedgerState;
 import org.nareva.site.ledger.SpendDoubt;
 import org.nareva.site.ledger.SpendReconciler;
 import org.nareva.site.storage.PlatformTask;
 
-/** A ledger cannot tell that it is old, so each start compares it with the records of both tiers and of the key holders. */
+/**
+ * A ledger cannot tell that it is old, so each start compares it with the records of both tiers and
+ * of the key holders.
+ */
 final class SpendRecovery {
   private static final int NONCE_SIZE = 16;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private SpendRecovery() {}
 
-  /** Returns once the ledger is reconciled, which needs a leader in both tiers and 5 key holders. Idempotent. */
+  /**
+   * Returns once the ledger is reconciled, which needs a leader in both tiers and 5 key holders.
+   * Idempotent.
+   */
   static void reconcileLedger(SiteContext site, long round)
       throws IOException, InterruptedException {
     Ledger ledger = site.ledger();

@@ -8,12 +8,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.function.Function;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.nareva.client.Upstream;
 import org.nareva.documents.SiteHeader;
 import org.nareva.protocol.Hashes;
@@ -210,7 +210,8 @@ final class FakeRegion implements Upstream {
 
   @Override
   public synchronized SpendRecord getSpend(ByteString nonce) {
-    SpendRecord.Builder record = spendRecord.toBuilder().addAllHolderAnswers(keyHolders.apply(nonce));
+    SpendRecord.Builder record =
+        spendRecord.toBuilder().addAllHolderAnswers(keyHolders.apply(nonce));
     return (highestHeader == null ? record : record.addHeaders(highestHeader)).build();
   }
 

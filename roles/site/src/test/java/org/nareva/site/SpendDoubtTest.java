@@ -5,16 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.site.TestFederation.SITE_ID;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.config.EnrolmentRequest;
 import org.nareva.config.FederationFile;
 import org.nareva.config.Format1Renewal;
@@ -48,7 +47,6 @@ import org.nareva.site.ledger.SpendDoubt.Resolution;
 import org.nareva.site.ledger.SpendReconciler;
 import org.nareva.site.ledger.SqlConnection;
 import org.nareva.storage.DurableFiles;
-import org.opentest4j.MultipleFailuresError;
 
 /** Each test starts with a stopped site that has delivered round 1. */
 @Timeout(120)
@@ -222,10 +220,13 @@ class SpendDoubtTest {
   void lostLedgerPaysNothingIfTheAggregatorsHideAHoldersAnswer(String method) throws Exception {
     var header = Optional.of(site.readLedger().getFirst().signedHeader());
     Signed oldAnswer =
-        site.federation.createHolderAnswers(ByteString.copyFromUtf8("old"), Optional.empty()).getFirst();
+        site.federation
+            .createHolderAnswers(ByteString.copyFromUtf8("old"), Optional.empty())
+            .getFirst();
     site.region.keyHolders =
         nonce -> {
-          List<Signed> answers = new ArrayList<>(site.federation.createHolderAnswers(nonce, header));
+          List<Signed> answers =
+              new ArrayList<>(site.federation.createHolderAnswers(nonce, header));
           switch (method) {
             case "omit" -> answers.removeFirst();
             case "repeat" -> answers.set(0, answers.getLast());
@@ -249,7 +250,9 @@ class SpendDoubtTest {
         Optional.of(
             SiteHeader.sign(
                 site.federation.nodes.loadNode("keyholder-0").getIdentity(),
-                site.readLedger().getFirst().getHeader().toBuilder().setTotalSpent(99 * cost).build()));
+                site.readLedger().getFirst().getHeader().toBuilder()
+                    .setTotalSpent(99 * cost)
+                    .build()));
     site.region.keyHolders = nonce -> site.federation.createHolderAnswers(nonce, forged);
     site.startSite();
     site.completeRound(2);

@@ -8,8 +8,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import org.nareva.documents.HolderAnswers;
-import org.nareva.protocol.v1.SpendRequest;
 import java.util.stream.Stream;
 import org.nareva.config.FederationDirectory;
 import org.nareva.config.FederationFile;
@@ -21,6 +19,7 @@ import org.nareva.config.Provisioner;
 import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.config.Settings;
+import org.nareva.documents.HolderAnswers;
 import org.nareva.documents.RoundKeys;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.ShareSealing;
@@ -34,6 +33,7 @@ import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SignedVersion;
+import org.nareva.protocol.v1.SpendRequest;
 import org.nareva.protocol.v1.Version;
 import org.nareva.site.ledger.ReleaseTerms;
 
@@ -128,7 +128,10 @@ public final class TestFederation {
     SpendRequest request = SpendRequest.newBuilder().setSiteId(SITE_ID).setNonce(nonce).build();
     return holders.stream()
         .limit(Roster.KEY_THRESHOLD)
-        .map(holder -> HolderAnswers.sign(holder, roster, request, header.filter(_ -> holder.equals(holders.getFirst()))))
+        .map(
+            holder ->
+                HolderAnswers.sign(
+                    holder, roster, request, header.filter(_ -> holder.equals(holders.getFirst()))))
         .toList();
   }
 

@@ -141,7 +141,8 @@ public final class GroupClient implements Upstream {
    *
    * @throws UnavailableException if no leader answers within {@code timeout}
    */
-  public SpendRecord getSpend(String siteId, ByteString nonce, Duration timeout) throws InterruptedException {
+  public SpendRecord getSpend(String siteId, ByteString nonce, Duration timeout)
+      throws InterruptedException {
     SpendRequest request = SpendRequest.newBuilder().setSiteId(siteId).setNonce(nonce).build();
     return callLeader(AggregatorGrpc.getGetSpendMethod(), request, timeout);
   }

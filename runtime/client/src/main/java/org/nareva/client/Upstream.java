@@ -45,7 +45,10 @@ public interface Upstream extends AutoCloseable {
    */
   void subscribe(Subscriber subscriber) throws InterruptedException;
 
-  /** Returns the aggregators' record of the calling site's spend, and the key holders' answers to {@code nonce} unless that is empty. */
+  /**
+   * Returns the aggregators' record of the calling site's spend, and the key holders' answers to
+   * {@code nonce} unless that is empty.
+   */
   SpendRecord getSpend(ByteString nonce) throws InterruptedException;
 
   /**

@@ -59,7 +59,10 @@ public final class HolderConnections implements HolderCalls, AutoCloseable {
       Duration linger)
       throws InterruptedException {
     return callChannels(
-        holders, (holder, channel) -> call.apply(holder, new RemoteHolder(channel)), isEnough, linger);
+        holders,
+        (holder, channel) -> call.apply(holder, new RemoteHolder(channel)),
+        isEnough,
+        linger);
   }
 
   /** As {@link #callAll}, for any service of the key holders. */

@@ -40,7 +40,8 @@ public final class GroupCommit<T, R> {
   }
 
   /** The next batch is sent after at most {@code maxDelay}. */
-  public GroupCommit(Sender<T, R> sender, ToIntFunction<T> weigher, int fullWeight, Duration maxDelay) {
+  public GroupCommit(
+      Sender<T, R> sender, ToIntFunction<T> weigher, int fullWeight, Duration maxDelay) {
     this.maxDelay = maxDelay;
     this.sender = sender;
     this.weigher = weigher;

@@ -1,7 +1,7 @@
 package org.nareva.aggregator.rounds;
 
-import com.google.protobuf.ByteString;
 import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
 import io.grpc.BindableService;
 import java.io.IOException;
 import java.time.Duration;
@@ -129,7 +129,8 @@ public final class RegionalRole implements TierRole {
         AggregatorGrpc.getRequestGrantMethod(),
         request -> grants.handleRequest(authorizer.requireChildAtLeader(), request));
     binder.bindUnary(
-        AggregatorGrpc.getGetSpendMethod(), request -> getSpend(authorizer.requireChildAtLeader(), request.getNonce()));
+        AggregatorGrpc.getGetSpendMethod(),
+        request -> getSpend(authorizer.requireChildAtLeader(), request.getNonce()));
   }
 
   @Override
@@ -192,7 +193,8 @@ public final class RegionalRole implements TierRole {
     }
   }
 
-  private SpendRecord fetchNationalSpend(String siteId, ByteString nonce) throws InterruptedException {
+  private SpendRecord fetchNationalSpend(String siteId, ByteString nonce)
+      throws InterruptedException {
     try {
       return national.getSpend(siteId, nonce, SPEND_TIMEOUT);
     } catch (UnavailableException e) {

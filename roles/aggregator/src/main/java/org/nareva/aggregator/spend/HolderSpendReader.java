@@ -44,10 +44,14 @@ final class HolderSpendReader {
   /** Returns the answers of at least 5 holders, or refuses with a retryable reason. */
   List<Signed> readAnswers(SpendRequest request) throws InterruptedException {
     if (request.getNonce().size() > MAX_NONCE_SIZE) {
-      throw new RefusedException(Reason.MALFORMED, "the nonce exceeds " + MAX_NONCE_SIZE + " bytes");
+      throw new RefusedException(
+          Reason.MALFORMED, "the nonce exceeds " + MAX_NONCE_SIZE + " bytes");
     }
     SpendRequest knownFields =
-        SpendRequest.newBuilder().setSiteId(request.getSiteId()).setNonce(request.getNonce()).build();
+        SpendRequest.newBuilder()
+            .setSiteId(request.getSiteId())
+            .setNonce(request.getNonce())
+            .build();
     try {
       return batches.submit(knownFields).get();
     } catch (ExecutionException e) {
@@ -66,10 +70,12 @@ final class HolderSpendReader {
             LINGER);
     if (replies.results().size() < Roster.KEY_THRESHOLD) {
       throw new RefusedException(
-          Reason.BUSY, "these key holders did not return the spend: " + replies.refusals().keySet());
+          Reason.BUSY,
+          "these key holders did not return the spend: " + replies.refusals().keySet());
     }
     return IntStream.range(0, requests.size())
-        .mapToObj(index -> replies.results().values().stream().map(each -> each.get(index)).toList())
+        .mapToObj(
+            index -> replies.results().values().stream().map(each -> each.get(index)).toList())
         .toList();
   }
 

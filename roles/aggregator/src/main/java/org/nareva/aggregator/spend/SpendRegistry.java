@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.nareva.aggregator.checkpoint.HolderConnections;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.RosterUpdates;
 import org.nareva.aggregator.state.Commands;
@@ -26,7 +27,6 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SpendRecord;
 import org.nareva.protocol.v1.SpendRequest;
-import org.nareva.aggregator.checkpoint.HolderConnections;
 
 /** The national leader's handlers for recording and reading the sites' spends. */
 public final class SpendRegistry {

@@ -1,14 +1,14 @@
 package org.nareva.keyholder.checkpoint;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.stub.StreamObserver;
-import com.google.common.util.concurrent.MoreExecutors;
 import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.nareva.config.NodeConfig.Membership;
 import org.nareva.config.Role;
@@ -30,7 +30,8 @@ public final class ApprovedHeaders extends HolderSpendsGrpc.HolderSpendsImplBase
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   private final ExecutorService writer =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("header-writer").factory());
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().daemon().name("header-writer").factory());
   private final HolderCheckpoint checkpoint;
   private final Supplier<Membership> membership;
   private ByteString storedManifest = ByteString.EMPTY;

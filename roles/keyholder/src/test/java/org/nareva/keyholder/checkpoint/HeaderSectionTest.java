@@ -31,7 +31,10 @@ class HeaderSectionTest {
     Signed absent = signHeader(OTHER_ID, OTHER_ID, 1);
 
     ByteString merged =
-        section.merge(encode(highest, absent), encode(signHeader(SITE_ID, SITE_ID, 2)), federation.getRoster());
+        section.merge(
+            encode(highest, absent),
+            encode(signHeader(SITE_ID, SITE_ID, 2)),
+            federation.getRoster());
 
     assertThat(HeaderSection.parseHeaders(merged).values()).containsExactly(highest, absent);
   }
@@ -45,7 +48,8 @@ class HeaderSectionTest {
     ByteString inherited =
         section.inherit(
             ByteString.EMPTY,
-            List.of(forged, forged, encode(old), ByteString.copyFromUtf8("invalid"), encode(highest)),
+            List.of(
+                forged, forged, encode(old), ByteString.copyFromUtf8("invalid"), encode(highest)),
             federation.getRoster());
 
     assertThat(HeaderSection.parseHeaders(inherited).values()).containsExactly(highest);
@@ -55,7 +59,8 @@ class HeaderSectionTest {
   void inheritsARemovedSitesHeaderFromThreeHolders() {
     ByteString value = encode(signHeader(SITE_ID, "removed", 2));
 
-    assertThat(section.inherit(ByteString.EMPTY, List.of(value, value, value), federation.getRoster()))
+    assertThat(
+            section.inherit(ByteString.EMPTY, List.of(value, value, value), federation.getRoster()))
         .isEqualTo(value);
   }
 

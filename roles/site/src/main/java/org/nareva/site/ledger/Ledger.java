@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import org.nareva.config.ConfigException;
 import org.jspecify.annotations.Nullable;
+import org.nareva.config.ConfigException;
 import org.nareva.documents.SiteHeader;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Receipt;
@@ -30,7 +30,8 @@ public final class Ledger implements AutoCloseable {
   public static final int FORMAT_VERSION = LedgerSchema.FORMAT_VERSION;
 
   private static final Pattern NETWORK_FILE_SYSTEM =
-      Pattern.compile("nfs4?|cifs|smb3|smbfs|afs|afpfs|ceph|lustre|fuse\\.(ceph-fuse|glusterfs|sshfs)");
+      Pattern.compile(
+          "nfs4?|cifs|smb3|smbfs|afs|afpfs|ceph|lustre|fuse\\.(ceph-fuse|glusterfs|sshfs)");
 
   private final Path dataDirectory;
   private final LedgerLoader loader;
@@ -56,7 +57,8 @@ public final class Ledger implements AutoCloseable {
   /** Opens the ledger of {@code siteId} for writing. Creates it, or migrates an older format. */
   public static Ledger open(Path dataDirectory, String siteId) throws IOException {
     Path file = dataDirectory.resolve(FILE_NAME);
-    requireLocalFileSystem(file, Files.getFileStore(Files.exists(file) ? file : dataDirectory).type());
+    requireLocalFileSystem(
+        file, Files.getFileStore(Files.exists(file) ? file : dataDirectory).type());
     if (Files.notExists(file)) {
       createDatabase(file, siteId);
     }

@@ -71,8 +71,7 @@ record LedgerLoader(Path file) {
   }
 
   private boolean isClosedAndUnchanged(FileStamp stamp) throws IOException {
-    return Files.notExists(getLogFile())
-        && stamp.equals(FileStamp.read(file));
+    return Files.notExists(getLogFile()) && stamp.equals(FileStamp.read(file));
   }
 
   /** SQLite keeps the log beside the target of a symbolic link. */

@@ -84,7 +84,8 @@ public final class LedgerOwner {
     boolean hasAllKeys =
         roster.getVersion() == 1 || (hasFormat4Release && !roster.wasSiteRemoved(siteId));
     if (hasAllKeys
-        && signed.stream().noneMatch(entry -> SiteHeader.hasKnownSignature(entry.signedHeader(), roster))) {
+        && signed.stream()
+            .noneMatch(entry -> SiteHeader.hasKnownSignature(entry.signedHeader(), roster))) {
       throw new IOException(
           ("%s belongs to another federation named %s: no key of %s in roster %d signed it."
                   + " If it is this site's own, keep it and install the current roster")
