@@ -202,7 +202,7 @@ public final class NationalPolicy {
           ? Optional.of(refusal)
           : Optional.empty();
     }
-    Optional<Refusal> obstacle = findObstacle(state, inputs);
+    Optional<Refusal> obstacle = findRefusalCause(inputs);
     // That roster may replace the missing nodes, and a round without a spec has cost nothing.
     boolean hasPendingRoster = Rosters.getLast(state).getVersion() > round.getRosterVersion();
     if (obstacle.isPresent()
@@ -232,7 +232,7 @@ public final class NationalPolicy {
     PaidRounds.KeyReport keyReport = inputs.keyReport();
     if (keyReport == null
         || !PaidRounds.isBaseVersionServed(state)
-        || findObstacle(state, inputs).isPresent()
+        || findRefusalCause(inputs).isPresent()
         || checkedIn < floor) {
       return Optional.empty();
     }
@@ -300,7 +300,7 @@ public final class NationalPolicy {
   }
 
   /** Returns the known reason why a paid round could not produce a served version. */
-  private static Optional<Refusal> findObstacle(GroupState state, Inputs inputs) {
+  private static Optional<Refusal> findRefusalCause(Inputs inputs) {
     PaidRounds.KeyReport report = inputs.keyReport();
     if (report != null && report.keys().size() < Roster.KEY_THRESHOLD) {
       return Optional.of(

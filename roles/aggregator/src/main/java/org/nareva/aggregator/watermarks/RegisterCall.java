@@ -10,7 +10,6 @@ import org.nareva.replication.NotLeaderException;
 import org.nareva.replication.WatermarkStore;
 
 /** A {@link WatermarkStore} in the protocol's terms. */
-@FunctionalInterface
 public interface RegisterCall extends WatermarkStore {
   WatermarkRegister sendRequest(WatermarkRegister request) throws InterruptedException;
 
