@@ -23,7 +23,7 @@ commit to its first read, over rounds 11 to 40. The load of other jobs decides t
 | --- | --- | --- |
 | 1 | 117 ms, 389 ms (51) | 91 ms, 221 ms (30) |
 | 2 | 159 ms, 618 ms (54) | 242 ms, 348 ms (93) |
-| 3 | 113 ms, 307 ms (37) | Not finished |
+| 3 | 113 ms, 307 ms (37) | 104 ms, 274 ms (44) |
 
 **What went wrong on the way.**
 

@@ -1,5 +1,7 @@
 package org.nareva.cli.federation;
 
+import org.nareva.aggregator.ScriptedLeader;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
@@ -142,23 +144,15 @@ class IncompleteBackupTest {
     assertThat(runAudit()).contains("0 to 1 are verified").doesNotContain("lost");
   }
 
-  /** Makes the roster's payload unreadable for one attempt to publish it again. */
+  /** Makes the roster's payload unreadable for one read, which repairs it. */
   private void failReadOfRoster(Path data) throws Exception {
     byte[] roster = federation.roster.toBytes().toByteArray();
     Path file = data.resolve("payloads").resolve(BlobId.compute(roster).toFileName());
     waitUntil(() -> federation.getAggregator(NATIONAL_ID).getStatus().getLeader());
     Files.delete(file);
     Files.createSymbolicLink(file, data);
-    CommandResult result =
-        CommandResult.runCommand(
-            "roster",
-            "publish",
-            federation.directory.path(),
-            federation.directory.getRosterFile(),
-            "--timeout=3");
-    assertThat(result.status()).as("%s", result).isOne();
-    Files.deleteIfExists(file);
-    Files.write(file, roster);
+    var payloads = ScriptedLeader.getReplica(federation.getAggregator(NATIONAL_ID)).getPayloads();
+ assertThat(payloads.getVerified(BlobId.compute(roster))).hasBinaryContent(roster);
   }
 
   @Test

@@ -202,10 +202,9 @@ class NationalRestoreTest {
     stopNationalGroup();
     for (String id : regionalIds) {
       federation.stopNode(id);
-      restoreData(id);
-    }
-    startNationalGroup();
-    for (Member replica : federation.roster.getReplicas(Roster.NATIONAL_GROUP)) {
+      restoreData(id); }
+ federation.isMethodBlocked = "ClaimEpoch"::equals;
+ startNationalGroup(); for (Member replica : federation.roster.getReplicas(Roster.NATIONAL_GROUP)) {
       waitUntil(() -> fetchResource(replica.id(), "1/weights").statusCode() == 200);
     }
 
@@ -217,9 +216,8 @@ class NationalRestoreTest {
               .resolve("payloads", Hashes.toHex(weights.getHash()) + "-" + weights.getSize()));
     }
     startNodes(regionalIds);
-
-    federation.awaitLeaderStatus(
-        status -> status.getRecoveryProgress().contains("[national-2] may have the only copy"));
+ federation.isMethodBlocked = _ -> false;
+ federation.awaitLeaderStatus( status -> status.getRecoveryProgress().contains("[national-2] may have the only copy"));
     startNodes("national-2");
     assertThat(readChain()).isEqualTo(served);
     assertThat(fetchResource(NATIONAL_ID, "1/weights").statusCode()).isEqualTo(200);

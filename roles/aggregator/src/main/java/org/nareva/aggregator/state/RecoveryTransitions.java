@@ -187,8 +187,7 @@ public final class RecoveryTransitions {
     if (state.getRecovery().getInProgress()) {
       next.getRecoveryBuilder().setAdoptedCount(next.getVersionsCount());
     }
-    if (next.getPauseCause().isEmpty()) {
-      next.setPauseCause(finish.getPauseCause());
+    if (!finish.getPauseCause().isEmpty()) { next.setPauseCause(finish.getPauseCause());
     }
     if (state.getWatermarks().getHasLostEntries()) {
       next.getWatermarksBuilder().clearHasLostEntries();

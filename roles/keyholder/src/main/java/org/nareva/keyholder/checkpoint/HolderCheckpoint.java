@@ -382,7 +382,7 @@ public final class HolderCheckpoint implements CheckpointHolder {
 
   private void saveState(HolderState.Builder builder, Map<String, ByteString> otherWrites) {
     // A present field keeps the value from being empty, which would read as an empty disk.
-    HolderState next = builder.setCertificate(builder.getCertificate()).build();
+    HolderState next = builder.mergeCertificate(Certificate.getDefaultInstance()).build();
     if (!next.equals(state) || !otherWrites.isEmpty()) {
       Map<String, ByteString> writes = new HashMap<>(otherWrites);
       writes.put(STATE_KEY, next.toByteString());
