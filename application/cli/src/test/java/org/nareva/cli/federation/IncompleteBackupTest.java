@@ -1,7 +1,5 @@
 package org.nareva.cli.federation;
 
-import org.nareva.aggregator.ScriptedLeader;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
@@ -20,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nareva.aggregator.ScriptedLeader;
 import org.nareva.aggregator.state.Derivations;
 import org.nareva.cli.CommandResult;
 import org.nareva.client.Blobs;
@@ -152,7 +151,7 @@ class IncompleteBackupTest {
     Files.delete(file);
     Files.createSymbolicLink(file, data);
     var payloads = ScriptedLeader.getReplica(federation.getAggregator(NATIONAL_ID)).getPayloads();
- assertThat(payloads.getVerified(BlobId.compute(roster))).hasBinaryContent(roster);
+    assertThat(payloads.getVerified(BlobId.compute(roster))).hasBinaryContent(roster);
   }
 
   @Test

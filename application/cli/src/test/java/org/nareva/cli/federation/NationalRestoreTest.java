@@ -202,9 +202,11 @@ class NationalRestoreTest {
     stopNationalGroup();
     for (String id : regionalIds) {
       federation.stopNode(id);
-      restoreData(id); }
- federation.isMethodBlocked = "ClaimEpoch"::equals;
- startNationalGroup(); for (Member replica : federation.roster.getReplicas(Roster.NATIONAL_GROUP)) {
+      restoreData(id);
+    }
+    federation.isMethodBlocked = "ClaimEpoch"::equals;
+    startNationalGroup();
+    for (Member replica : federation.roster.getReplicas(Roster.NATIONAL_GROUP)) {
       waitUntil(() -> fetchResource(replica.id(), "1/weights").statusCode() == 200);
     }
 
@@ -216,8 +218,9 @@ class NationalRestoreTest {
               .resolve("payloads", Hashes.toHex(weights.getHash()) + "-" + weights.getSize()));
     }
     startNodes(regionalIds);
- federation.isMethodBlocked = _ -> false;
- federation.awaitLeaderStatus( status -> status.getRecoveryProgress().contains("[national-2] may have the only copy"));
+    federation.isMethodBlocked = _ -> false;
+    federation.awaitLeaderStatus(
+        status -> status.getRecoveryProgress().contains("[national-2] may have the only copy"));
     startNodes("national-2");
     assertThat(readChain()).isEqualTo(served);
     assertThat(fetchResource(NATIONAL_ID, "1/weights").statusCode()).isEqualTo(200);

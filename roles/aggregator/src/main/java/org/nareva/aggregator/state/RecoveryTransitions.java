@@ -187,7 +187,8 @@ public final class RecoveryTransitions {
     if (state.getRecovery().getInProgress()) {
       next.getRecoveryBuilder().setAdoptedCount(next.getVersionsCount());
     }
-    if (!finish.getPauseCause().isEmpty()) { next.setPauseCause(finish.getPauseCause());
+    if (!finish.getPauseCause().isEmpty()) {
+      next.setPauseCause(finish.getPauseCause());
     }
     if (state.getWatermarks().getHasLostEntries()) {
       next.getWatermarksBuilder().clearHasLostEntries();
