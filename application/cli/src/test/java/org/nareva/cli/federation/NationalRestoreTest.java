@@ -204,6 +204,7 @@ class NationalRestoreTest {
       federation.stopNode(id);
       restoreData(id);
     }
+    federation.isMethodBlocked = "ClaimEpoch"::equals;
     startNationalGroup();
     for (Member replica : federation.roster.getReplicas(Roster.NATIONAL_GROUP)) {
       waitUntil(() -> fetchResource(replica.id(), "1/weights").statusCode() == 200);
@@ -217,7 +218,7 @@ class NationalRestoreTest {
               .resolve("payloads", Hashes.toHex(weights.getHash()) + "-" + weights.getSize()));
     }
     startNodes(regionalIds);
-
+    federation.isMethodBlocked = _ -> false;
     federation.awaitLeaderStatus(
         status -> status.getRecoveryProgress().contains("[national-2] may have the only copy"));
     startNodes("national-2");
