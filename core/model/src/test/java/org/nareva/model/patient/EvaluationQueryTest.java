@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.model.ModelFile;
 import org.nareva.model.evaluation.Evaluation;
 import org.nareva.model.evaluation.PrivateEvaluation;
@@ -117,6 +118,30 @@ class EvaluationQueryTest {
     }
 
     assertThat(missCount).isLessThanOrEqualTo(10);
+  }
+
+  /** The score separates the labels only among patients of 12 records, who have half of them. */
+  @Test
+  @ExpectedToFail(value = "the excess has no scores", withExceptions = AssertionError.class)
+  void aucGivesFullWeightToPatientsWithManyRecords() throws IOException {
+    var query = new EvaluationQuery(SETTINGS);
+    var sum = new HeldOutSum(query, 0);
+    var record = new EncodedRecord(1);
+    record.setEvaluationGroups(1);
+    var random = new Random(1);
+    for (int patient = 0; patient < 130_000; patient++) {
+      boolean isFrequent = patient % 13 == 0;
+      record.setPositive(random.nextBoolean());
+      double logit = random.nextGaussian() + (isFrequent && record.isPositive() ? 1 : 0) - 2.5;
+      for (int row = 0; row < (isFrequent ? 12 : 1); row++) {
+        sum.addRecord(record, logit);
+      }
+      sum.commitPatient();
+    }
+
+    Estimate auc = estimateWithNoise(query, sum, random, 0.01, 6.5).auc();
+
+    assertThat(Math.abs(auc.value() - (0.5 + 0.7602) / 2)).isLessThan(auc.margin());
   }
 
   /** Each digit of {@code expected} has the bits of a cell's subgroups. */
