@@ -1,20 +1,14 @@
 package org.nareva.config;
 
 import com.google.protobuf.ByteString;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.nareva.protocol.v1.RosterFile;
 import org.nareva.tensors.FloatTensors;
 
 /**
@@ -40,15 +34,7 @@ public final class NodeConfig {
   private final @Nullable ValidationConfig validation;
   private final Path initialModelFile;
 
-  private final List<Runnable> rosterListeners = new CopyOnWriteArrayList<>();
-  private volatile Membership membership;
-  private final AtomicReference<@Nullable Roster> lastPublishedRoster = new AtomicReference<>();
-  private final Optional<Roster> rosterDeferredAtStart;
-  private final long installedVersionAtStart;
-  private @Nullable Roster storedPendingRoster;
-  private volatile BooleanSupplier rosterDeferral = () -> false;
-  private volatile Consumer<Roster> deferredRosterListener = _ -> {};
-  private volatile Predicate<Roster> keyHolderRosterFilter = _ -> true;
+  private final RosterStore rosters;
 
   /**
    * A roster and the keys that this node uses under it.
@@ -69,14 +55,11 @@ public final class NodeConfig {
   private NodeConfig(Path file, TomlTable table) {
     this.file = file.toAbsolutePath().normalize();
     directory = new NodeDirectory(this.file, table);
-    storedPendingRoster = directory.findPendingRoster().orElse(null);
-    lastPublishedRoster.set(storedPendingRoster);
-    rosterDeferredAtStart = directory.findDeferredRoster();
-    Roster roster = directory.loadStartupRoster(rosterDeferredAtStart.orElse(storedPendingRoster));
-    installedVersionAtStart = storedPendingRoster == null ? 0 : directory.loadRoster().getVersion();
+    RosterState state = directory.loadRosters();
+    Roster roster = state.active().roster();
     Member self = table.get("id").convert(roster::requireMember);
-    membership = new Membership(roster, self, directory.loadIdentity(self));
-    peers.recordCertificate(self, membership.identity().getCertificate());
+    rosters = new RosterStore(directory, state, self);
+    peers.recordCertificate(self, getIdentity().getCertificate());
     apiListenAddress = readListenAddress(table, "api_listen", self.apiAddress());
     raftListenAddress = readListenAddress(table, "raft_listen", self.raftAddress());
     http = self.role().isAggregator() ? table.readTable("http", NodeConfig::readHttp) : null;
@@ -117,11 +100,11 @@ public final class NodeConfig {
 
   /** Returns the current keys, which a renewal changes. Do not keep the result. */
   public Identity getIdentity() {
-    return membership.identity();
+    return getMembership().identity();
   }
 
   public Membership getMembership() {
-    return membership;
+    return rosters.getMembership();
   }
 
   /** Reads all keys in this node's directory: former, current and not yet listed. */
@@ -131,9 +114,7 @@ public final class NodeConfig {
 
   /** Returns the keys of {@code entry}, which may be from any roster, if this node has them. */
   public Optional<Identity> findIdentity(Member entry) {
-    return Optional.of(getIdentity())
-        .filter(entry::hasKeysOf)
-        .or(() -> listIdentities().stream().filter(entry::hasKeysOf).findAny());
+    return rosters.findIdentity(entry);
   }
 
   public CertificateExpiry getCertificateExpiry() {
@@ -145,228 +126,22 @@ public final class NodeConfig {
     return peers;
   }
 
-  /** Returns the file that {@code enrol install} replaces. */
-  public Path getInstalledRosterFile() {
-    return directory.getRosterFile();
-  }
-
-  /** Returns whether {@code enrol install --now} installed {@code roster}. */
-  public boolean isRosterUrgent(Roster roster) throws IOException {
-    return directory.isRosterUrgent(roster);
-  }
-
-  /** Returns the current roster. Call it for each decision, and do not keep the result. */
+  /** Returns the active roster. Call it for each decision, and do not keep the result. */
   public Roster getRoster() {
-    return membership.roster();
+    return getMembership().roster();
   }
 
-  /**
-   * Verifies a roster file, and if its version is higher, stores it and then uses it, with the keys
-   * that it lists for this node.
-   *
-   * @return whether the roster changed
-   * @throws ConfigException if the root did not sign it, or a running node cannot switch to it
-   */
-  public boolean adoptRoster(ByteString content, NodeDirectory.FileWriter writer)
-      throws IOException {
-    return adoptRoster(content, ByteString.EMPTY, writer);
+  public RosterStore getRosters() {
+    return rosters;
   }
 
-  /**
-   * The roster with {@code publishedHash} may also replace a draft that it does not descend from.
-   */
-  public synchronized boolean adoptRoster(
-      ByteString content, ByteString publishedHash, NodeDirectory.FileWriter writer)
-      throws IOException {
-    Roster next = verifyRoster(content);
-    boolean isHigher = next.getVersion() > getRoster().getVersion();
-    if (isHigher) {
-      requireAdoptable(next, publishedHash);
-      switchRoster(next, writer);
-    }
-    confirmRoster(publishedHash);
-    return isHigher;
-  }
-
-  private void requireAdoptable(Roster next, ByteString publishedHash) {
-    if (next.getHash().equals(publishedHash) || isRosterPublished(next)) {
-      RosterRules.requireCompatible(getRoster(), next);
-      return;
-    }
-    RosterRules.requireDescendant(getRoster(), next);
-    Roster published = lastPublishedRoster.get();
-    if (published != null) {
-      RosterRules.requireDescendant(published, next);
-    }
-  }
-
-  /** Returns whether this node's roster conflicts with the last one known to be published. */
-  public synchronized boolean hasDiscardedDraft() {
-    return conflictsWithPublishedRoster(getRoster());
-  }
-
-  public boolean conflictsWithPublishedRoster(Roster roster) {
-    Roster published = lastPublishedRoster.get();
-    return published != null && published.conflictsWith(roster);
-  }
-
-  /** Returns whether this replica's log will activate {@code next}, and no election needs it. */
-  public boolean mayAwaitActivation(Roster next) {
-    Roster published = lastPublishedRoster.get();
-    return published != null && RosterRules.mayAwaitActivation(getRoster(), next, published);
-  }
-
-  /** Stores a published roster that is not in use yet, for a restart and {@code enrol install}. */
-  public synchronized void storePendingRoster(NodeDirectory.FileWriter writer) throws IOException {
-    Roster published = lastPublishedRoster.get();
-    if (published != null
-        && published.getVersion() > getRoster().getVersion()
-        && !hasDiscardedDraft()
-        && (storedPendingRoster == null
-            || !storedPendingRoster.getHash().equals(published.getHash()))) {
-      directory.storePendingRoster(getRoster(), published, writer);
-      storedPendingRoster = published;
-    }
-  }
-
-  /**
-   * Makes a regional replica's next start keep the round's roster instead of the installed {@code
-   * next}, unless it may need that one to reach its peers or the national group.
-   */
-  public synchronized void storeDeferredRoster(Roster next, NodeDirectory.FileWriter writer)
-      throws IOException {
-    Roster current = getRoster();
-    String groupId = getSelf().group();
-    if (getSelf().role() == Role.REGION
-        && RosterRules.mayAwaitActivation(current, next, next)
-        && next.getReplicas(groupId).equals(current.getReplicas(groupId))) {
-      directory.storeDeferredRoster(current, next, writer);
-    }
-  }
-
-  /**
-   * Keeps a later start from deferring a roster in favour of one that is older than the current.
-   */
-  public synchronized void storeStartupRoster(NodeDirectory.FileWriter writer) throws IOException {
-    if (storedPendingRoster != null || rosterDeferredAtStart.isPresent()) {
-      directory.storeRosterIfNewer(getRoster(), writer);
-    }
-  }
-
-  /**
-   * Returns whether this replica has not adopted a pending roster that was installed before its
-   * start.
-   */
-  public boolean isBehindRosterInstalledAtStart() {
-    return getRoster().getVersion() < installedVersionAtStart;
-  }
-
-  /** Returns whether an earlier process of this node deferred {@code roster}. */
-  public boolean wasRosterDeferredAtStart(Roster roster) {
-    return rosterDeferredAtStart.map(Roster::getHash).equals(Optional.of(roster.getHash()));
-  }
-
-  /** {@code active} may have a lower version, so it must come from this replica's own log. */
-  public synchronized void replaceDiscardedDraft(Roster active, NodeDirectory.FileWriter writer)
-      throws IOException {
-    if (hasDiscardedDraft()) {
-      ConfigException.require(
-          active.findMember(getSelf().id()).flatMap(this::findIdentity).isPresent(),
-          "roster %d conflicts with the published roster %d, whose keys this replica lacks; sign its changes again from the last published roster",
-          getRoster().getVersion(),
-          active.getVersion());
-      switchRoster(active, writer);
-    }
-  }
-
-  private void switchRoster(Roster next, NodeDirectory.FileWriter writer) throws IOException {
-    directory.storeRoster(next, writer);
-    membership = createMembership(next);
-    notifyRosterListeners();
-  }
-
-  /** Records that the national group has committed {@code roster}. */
-  public void recordPublishedRoster(Roster roster) {
-    lastPublishedRoster.updateAndGet(
-        last -> last == null || roster.getVersion() >= last.getVersion() ? roster : last);
-  }
-
-  /** Records that this node's roster is published, if it has {@code publishedHash}. */
-  public void confirmRoster(ByteString publishedHash) {
-    Roster current = getRoster();
-    if (current.getHash().equals(publishedHash)) {
-      recordPublishedRoster(current);
-    }
-  }
-
-  private boolean isRosterPublished(Roster roster) {
-    Roster last = lastPublishedRoster.get();
-    return last != null && roster.getVersion() <= last.getVersion() && !last.conflictsWith(roster);
-  }
-
-  /** Returns {@code roster} as this node passes it on. */
-  public RosterFile createRosterFile(Roster roster) {
-    return RosterFile.newBuilder()
-        .setContent(roster.toBytes())
-        .setPublishedHash(isRosterPublished(roster) ? roster.getHash() : ByteString.EMPTY)
-        .build();
-  }
-
-  /** A replica then passes its roster on. */
-  public synchronized void notifyRosterListeners() {
-    rosterListeners.forEach(Runnable::run);
-  }
-
-  /** Returns whether a newer roster would now refuse a round for which sites may have paid. */
-  public boolean isRosterDeferred() {
-    return rosterDeferral.getAsBoolean();
-  }
-
-  public void setRosterDeferral(BooleanSupplier deferral) {
-    rosterDeferral = deferral;
-  }
-
-  /**
-   * Reports a verified roster that this node would adopt, were it not for the round in progress.
-   */
-  public void deferRoster(Roster next, ByteString publishedHash) {
-    if (next.getVersion() > getRoster().getVersion()) {
-      requireAdoptable(next, publishedHash);
-      deferredRosterListener.accept(next);
-    }
-  }
-
-  /** {@code listener} must not block. */
-  public void setDeferredRosterListener(Consumer<Roster> listener) {
-    deferredRosterListener = listener;
-  }
-
-  /** A key holder that has adopted {@code roster} refuses the rounds of every lower one. */
-  public boolean maySendToKeyHolders(Roster roster) {
-    return keyHolderRosterFilter.test(roster);
-  }
-
-  public void setKeyHolderRosterFilter(Predicate<Roster> filter) {
-    keyHolderRosterFilter = filter;
-  }
-
-  /** {@code listener} runs after each adopted or newly urgent roster, and must not block. */
+  /** {@code listener} runs after each change of {@link #getRosters}, and must not block. */
   public void addRosterListener(Runnable listener) {
-    rosterListeners.add(listener);
+    rosters.addListener(listener);
   }
 
   public void removeRosterListener(Runnable listener) {
-    rosterListeners.remove(listener);
-  }
-
-  /** Looks again for the roster's keys, if this node could not read them when it adopted it. */
-  public synchronized void reloadIdentity() {
-    membership = createMembership(getRoster());
-  }
-
-  private Membership createMembership(Roster roster) {
-    Member self = roster.findMember(getSelf().id()).orElse(getSelf());
-    return new Membership(roster, self, findIdentity(self).orElse(getIdentity()));
+    rosters.removeListener(listener);
   }
 
   public ByteString getRootPublicKey() {
@@ -384,7 +159,7 @@ public final class NodeConfig {
   }
 
   public Member getSelf() {
-    return membership.self();
+    return getMembership().self();
   }
 
   /** Returns the directory of all state that this node writes. It may not exist yet. */

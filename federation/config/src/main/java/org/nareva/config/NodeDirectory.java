@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -16,7 +17,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import org.nareva.protocol.v1.CertifiedRosterFile;
+import org.nareva.protocol.v1.RosterSet;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -27,9 +29,6 @@ import tools.jackson.databind.node.ObjectNode;
  * The roster selects which are in use, so no key file is ever overwritten.
  */
 public final class NodeDirectory {
-  private static final String URGENT_ROSTER_FILE_NAME = "roster.urgent";
-  private static final String PENDING_ROSTER_FILE_NAME = "roster.pending";
-  private static final String DEFERRED_ROSTER_FILE_NAME = "roster.deferred";
   private static final String ROSTER_FILE_NAME = "roster";
   private static final String KEY_DIRECTORY_PREFIX = "keys-";
 
@@ -102,16 +101,18 @@ public final class NodeDirectory {
 
   /**
    * Replaces the configured roster file with {@code source}, which must list this node's keys. A
-   * site without a policy file gets one with the roster's limits.
+   * site without a policy file gets one with the roster's limits. A node that has stored a
+   * certified roster keeps using that one.
    */
   public Roster installRoster(Path source, FileWriter writer) throws IOException {
     Roster roster = RosterFiles.load(source, rootPublicKey);
-    if (Files.exists(rosterFile)) {
-      Roster current = loadRoster();
-      if (!current.getHash().equals(roster.getHash())) {
-        RosterRules.requireInstallable(current, roster);
-      }
-      requireNoPendingConflict(roster);
+    Optional<Roster> published =
+        findStoredRosters()
+            .map(RosterState::published)
+            .filter(CertifiedRoster::isCertified)
+            .map(CertifiedRoster::roster);
+    if (published.isPresent() && !published.get().getHash().equals(roster.getHash())) {
+      RosterRules.requireDescendant(published.get(), roster);
     }
     Member self =
         roster
@@ -131,32 +132,11 @@ public final class NodeDirectory {
     return roster;
   }
 
-  /** The running replica would refuse such a {@code roster}, and a restarted one discard it. */
-  private void requireNoPendingConflict(Roster roster) {
-    Optional<Roster> pending = findPendingRoster().filter(roster::conflictsWith);
-    if (pending.isPresent()) {
-      throw new IllegalStateException(
-          "roster %d conflicts with the published roster %d, which awaits the end of a round; sign its changes again from that one"
-              .formatted(roster.getVersion(), pending.get().getVersion()));
-    }
-  }
-
   private static boolean hasEntries(Path directory) throws IOException {
     try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
       // A new ext4 volume has this directory.
       return Streams.stream(entries).anyMatch(entry -> !entry.endsWith("lost+found"));
     }
-  }
-
-  /** Has the running node adopt the installed {@code roster} even during a round. */
-  public void markRosterUrgent(Roster roster, FileWriter writer) throws IOException {
-    writer.write(path.resolve(URGENT_ROSTER_FILE_NAME), roster.getHash().toByteArray());
-  }
-
-  boolean isRosterUrgent(Roster roster) throws IOException {
-    Path file = path.resolve(URGENT_ROSTER_FILE_NAME);
-    return Files.exists(file)
-        && ByteString.copyFrom(Files.readAllBytes(file)).equals(roster.getHash());
   }
 
   public Path getRosterFile() {
@@ -171,86 +151,60 @@ public final class NodeDirectory {
     return dataDirectory;
   }
 
-  /** Returns the roster that the running node stored, unless the configured one may follow it. */
-  Roster loadRoster() {
-    Roster configured = RosterFiles.load(rosterFile, rootPublicKey);
+  private Roster loadRoster() {
+    return loadRosters().active().roster();
+  }
+
+  /** Returns the stored rosters, or the installed one if this node cannot run under those. */
+  RosterState loadRosters() {
+    Roster installed = RosterFiles.load(rosterFile, rootPublicKey);
+    return findStoredRosters()
+        .filter(stored -> !isReplacedBy(stored.active(), installed))
+        .orElseGet(() -> RosterState.createInstalled(installed));
+  }
+
+  /** A data directory may come from another machine, or from a release without certificates. */
+  private boolean isReplacedBy(CertifiedRoster stored, Roster installed) {
+    Roster roster = stored.roster();
+    if (!roster.getFederation().equals(installed.getFederation())) {
+      return true;
+    }
+    return installed.getVersion() > roster.getVersion()
+        && !roster.hasReplacedRootKeyOf(installed)
+        && !(stored.isCertified()
+            && roster
+                .findMember(id)
+                .filter(self -> listIdentities().stream().anyMatch(self::hasKeysOf))
+                .isPresent());
+  }
+
+  boolean hasCertifiedRoster() {
+    return findStoredRosters().filter(stored -> stored.active().isCertified()).isPresent();
+  }
+
+  private Optional<RosterState> findStoredRosters() {
+    Path file = dataDirectory.resolve(ROSTER_FILE_NAME);
     try {
-      Roster stored = RosterFiles.load(dataDirectory.resolve(ROSTER_FILE_NAME), rootPublicKey);
-      if (!stored.hasReplacedRootKeyOf(configured)) {
-        RosterRules.requireCompatible(configured, stored);
+      RosterSet stored = RosterSet.parseFrom(ConfigFiles.read(file));
+      if (!stored.hasActive()) {
+        return Optional.of(RosterState.createInstalled(RosterFiles.load(file, rootPublicKey)));
       }
-      return stored;
-    } catch (ConfigException _) {
-      // Absent, older, damaged or from an earlier run. The node fetches a higher one again.
-      return configured;
-    }
-  }
-
-  /** Like {@link #loadRoster}, but keeps the round's roster if the configured one is pending. */
-  Roster loadStartupRoster(@Nullable Roster pending) {
-    Roster highest = loadRoster();
-    try {
-      return pending == null || isRosterUrgent(highest)
-          ? highest
-          : findStoredRoster(ROSTER_FILE_NAME)
-              .filter(stored -> RosterRules.mayAwaitActivation(stored, highest, pending))
-              .orElse(highest);
-    } catch (IOException _) {
-      // The roster may be urgent.
-      return highest;
-    }
-  }
-
-  /**
-   * Returns the roster that a national replica saw published, until it has adopted that version.
-   */
-  Optional<Roster> findPendingRoster() {
-    return findUnadoptedRoster(PENDING_ROSTER_FILE_NAME);
-  }
-
-  /** Returns the installed roster that a regional replica deferred, until it has that version. */
-  Optional<Roster> findDeferredRoster() {
-    return findUnadoptedRoster(DEFERRED_ROSTER_FILE_NAME);
-  }
-
-  private Optional<Roster> findUnadoptedRoster(String fileName) {
-    return findStoredRoster(fileName)
-        .filter(
-            pending ->
-                findStoredRoster(ROSTER_FILE_NAME)
-                    .filter(stored -> stored.getVersion() < pending.getVersion())
-                    .isPresent());
-  }
-
-  private Optional<Roster> findStoredRoster(String fileName) {
-    try {
-      return Optional.of(RosterFiles.load(dataDirectory.resolve(fileName), rootPublicKey));
-    } catch (ConfigException _) {
-      // Absent, damaged or from an earlier run.
+      CertifiedRoster active = parseStored(stored.getActive());
+      return Optional.of(
+          new RosterState(
+              active, stored.hasPublished() ? parseStored(stored.getPublished()) : active));
+    } catch (ConfigException | InvalidProtocolBufferException _) {
+      // Absent, damaged or under another root key. The node fetches its rosters again.
       return Optional.empty();
     }
   }
 
-  /** Stores {@code current} too, since {@code enrol install} may overwrite its only copy. */
-  void storePendingRoster(Roster current, Roster pending, FileWriter writer) throws IOException {
-    storeRoster(current, writer);
-    writer.write(dataDirectory.resolve(PENDING_ROSTER_FILE_NAME), pending.toBytes().toByteArray());
+  private CertifiedRoster parseStored(CertifiedRosterFile file) {
+    return new CertifiedRoster(
+        RosterFiles.verifyOnce(file.getContent(), rootPublicKey), file.getCertificate());
   }
 
-  void storeDeferredRoster(Roster current, Roster deferred, FileWriter writer) throws IOException {
-    storeRoster(current, writer);
-    writer.write(
-        dataDirectory.resolve(DEFERRED_ROSTER_FILE_NAME), deferred.toBytes().toByteArray());
-  }
-
-  void storeRosterIfNewer(Roster roster, FileWriter writer) throws IOException {
-    if (findStoredRoster(ROSTER_FILE_NAME).map(Roster::getVersion).orElse(0L)
-        < roster.getVersion()) {
-      storeRoster(roster, writer);
-    }
-  }
-
-  void storeRoster(Roster roster, FileWriter writer) throws IOException {
+  void storeRosters(RosterState state, FileWriter writer) throws IOException {
     if (!Files.isDirectory(dataDirectory)) {
       // A key holder or an operator has no other file that would make this entry durable.
       Files.createDirectories(dataDirectory);
@@ -258,7 +212,11 @@ public final class NodeDirectory {
         parent.force(true);
       }
     }
-    writer.write(dataDirectory.resolve(ROSTER_FILE_NAME), roster.toBytes().toByteArray());
+    RosterSet.Builder stored = RosterSet.newBuilder().setActive(state.active().toMessage());
+    if (!state.published().equals(state.active())) {
+      stored.setPublished(state.published().toMessage());
+    }
+    writer.write(dataDirectory.resolve(ROSTER_FILE_NAME), stored.build().toByteArray());
   }
 
   /** Returns every set of keys that can be loaded: former, current and not yet listed. */

@@ -35,15 +35,8 @@ public final class PeerObservations {
   }
 
   /** Records that this node and {@code serverId} did not both accept each other's certificate. */
-  public synchronized void recordAuthenticationFailure(String serverId) {
+  public void recordAuthenticationFailure(String serverId) {
     unauthenticatedIds.add(serverId);
-    notifyAll();
-  }
-
-  public synchronized void awaitAuthenticationFailure() throws InterruptedException {
-    while (unauthenticatedIds.isEmpty()) {
-      wait();
-    }
   }
 
   /** Returns the servers with an authentication failure since the last call. */

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 import org.nareva.protocol.v1.RootKeyRotation;
+import org.nareva.protocol.v1.RosterDocument;
 import org.nareva.protocol.v1.Signed;
 
 /** The consortium's offline key, which signs rosters, its successor and emergency orders. */
@@ -75,10 +76,21 @@ public final class RootKey {
 
   /** {@code signer} is this key, or the one that replaces it. */
   Roster signNextRoster(
-      Roster previous, RootKey signer, String federation, Settings settings, List<Member> members) {
+      Roster previous,
+      RootKey signer,
+      String federation,
+      Settings settings,
+      List<Member> members,
+      RosterDocument additions) {
     if (signer.equals(this)) {
       return previous.signNext(
-          key, previous.getRootKeyOrigin(), Optional.empty(), federation, settings, members);
+          key,
+          previous.getRootKeyOrigin(),
+          Optional.empty(),
+          federation,
+          settings,
+          members,
+          additions);
     }
     RootKeyRotation rotation =
         RootKeyRotation.newBuilder()
@@ -88,7 +100,7 @@ public final class RootKey {
             .build();
     Signed document = Signatures.sign(key, RootKeyChain.DOMAIN, rotation.toByteString());
     return previous.signNext(
-        signer.key, signer.origin, Optional.of(document), federation, settings, members);
+        signer.key, signer.origin, Optional.of(document), federation, settings, members, additions);
   }
 
   Roster signRoster(String federation, long version, Settings settings, List<Member> members) {

@@ -1,5 +1,7 @@
 package org.nareva.config;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.security.cert.X509Certificate;
@@ -15,6 +17,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 import org.nareva.protocol.Hashes;
+import org.nareva.protocol.v1.Revocation;
 import org.nareva.protocol.v1.RosterDocument;
 import org.nareva.protocol.v1.Signed;
 import tools.jackson.core.JacksonException;
@@ -53,6 +56,12 @@ public final class Roster {
   private final KeyOrigin rootKeyOrigin;
   private final RootKeyChain rootKeys;
   private final Signed excerpt;
+  private final boolean isEmergency;
+  private final List<Revocation> revocations;
+
+  /** From {@link #revocations}, or from those of a later roster that is not active yet. */
+  private final Set<ByteString> revokedCertificateHashes;
+
   private final List<Member> members;
   private final Map<String, Member> membersById = new HashMap<>();
   private final Map<ByteString, Member> membersByCertificate = new HashMap<>();
@@ -67,7 +76,12 @@ public final class Roster {
   private final List<Member> keyHolders;
   private final double totalWeight;
 
-  private Roster(Signed signed, RosterDocument document, RootKeyChain rootKeys) {
+  private Roster(
+      Signed signed, RosterDocument document, RootKeyChain rootKeys, List<Revocation> enforced) {
+    isEmergency = document.getIsEmergency();
+    revocations = document.getRevocationsList();
+    revokedCertificateHashes =
+        enforced.stream().map(Revocation::getCertificateHash).collect(toUnmodifiableSet());
     this.signed = signed;
     this.rootKeys = rootKeys;
     hash = Hashes.compute(signed.getBody());
@@ -141,14 +155,19 @@ public final class Roster {
         members);
   }
 
-  /** Signs the roster that follows this one. A new {@code rootKey} needs a {@code rotation}. */
+  /**
+   * Signs the roster that follows this one. A new {@code rootKey} needs a {@code rotation}.
+   *
+   * @param additions the new revocations and the emergency flag
+   */
   Roster signNext(
       Ed25519PrivateKeyParameters rootKey,
       KeyOrigin origin,
       Optional<Signed> rotation,
       String name,
       Settings nextSettings,
-      List<Member> nextMembers) {
+      List<Member> nextMembers,
+      RosterDocument additions) {
     Set<String> removedIds = new TreeSet<>(sites.stream().map(Member::id).toList());
     nextMembers.forEach(member -> removedIds.remove(member.id()));
     removedIds.addAll(removedSiteIds);
@@ -162,7 +181,9 @@ public final class Roster {
             .addAncestorHashes(hash)
             .setHighestEarlierCap(getHighestCap())
             .addAllRootKeyRotations(rootKeys.documents())
-            .addAllRootKeyRotations(rotation.stream().toList());
+            .addAllRootKeyRotations(rotation.stream().toList())
+            .addAllRevocations(revocations)
+            .mergeFrom(additions);
     return sign(rootKey, document, nextSettings, nextMembers);
   }
 
@@ -194,7 +215,7 @@ public final class Roster {
           "roster has format version %d, and this release reads 1 to %d; upgrade Nareva",
           document.getFormatVersion(),
           FORMAT_VERSION);
-      return new Roster(signed, document, rootKeys);
+      return new Roster(signed, document, rootKeys, document.getRevocationsList());
     } catch (InvalidProtocolBufferException | JacksonException e) {
       throw new ConfigException("not a valid roster file; get a new copy", e);
     }
@@ -214,6 +235,33 @@ public final class Roster {
   /** Returns whether {@code other} uses a root key after a rotation that this roster records. */
   boolean hasReplacedRootKeyOf(Roster other) {
     return rootKeys.findOmittedRotation(other.rootKeys, other.version).isPresent();
+  }
+
+  /** Returns this roster, with the certificates that {@code later} revokes no longer admitted. */
+  Roster withRevocationsOf(Roster later) {
+    if (later.version <= version || later.revocations.equals(revocations)) {
+      return this;
+    }
+    try {
+      return new Roster(
+          signed, RosterDocument.parseFrom(signed.getBody()), rootKeys, later.revocations);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("roster " + version + " has been parsed before", e);
+    }
+  }
+
+  /** Returns the revocations of this and all earlier rosters, oldest first. */
+  public List<Revocation> getRevocations() {
+    return revocations;
+  }
+
+  public boolean isRevoked(ByteString certificateHash) {
+    return revokedCertificateHashes.contains(certificateHash);
+  }
+
+  /** Returns whether this roster takes effect as soon as it is published. */
+  public boolean isEmergency() {
+    return isEmergency;
   }
 
   /** Returns whether the files show that neither roster was signed from the other. */
@@ -322,10 +370,12 @@ public final class Roster {
         .orElseThrow(() -> new ConfigException("\"" + id + "\" is not in the roster"));
   }
 
+  /** Returns empty for a revoked certificate. */
   public Optional<Member> findCertificateOwner(X509Certificate certificate) {
     return Optional.ofNullable(
-        certificateOwnerCache.computeIfAbsent(
-            certificate, key -> membersByCertificate.get(Member.computeCertificateHash(key))));
+            certificateOwnerCache.computeIfAbsent(
+                certificate, key -> membersByCertificate.get(Member.computeCertificateHash(key))))
+        .filter(owner -> !isRevoked(owner.certificateHash()));
   }
 
   public List<String> getRegionIds() {

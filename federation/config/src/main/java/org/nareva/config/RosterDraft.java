@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nareva.protocol.v1.RosterDocument;
 import org.nareva.protocol.v1.RosterMember;
 
 /** The changes from which the root signs a first or a next roster. Not thread-safe. */
@@ -21,6 +22,7 @@ public final class RosterDraft {
   /** A replaced member keeps its index, which for a key holder is its evaluation point. */
   private final Map<String, Member> members = new LinkedHashMap<>();
 
+  private final RosterDocument.Builder additions = RosterDocument.newBuilder();
   private @Nullable Path settingsFile;
   private RootKey signer;
 
@@ -44,6 +46,12 @@ public final class RosterDraft {
         previous != null && !previous.getRootPublicKeys().contains(successor.getPublicKey()),
         "--new-root-key needs --from, and a key that the federation has never used");
     signer = successor;
+  }
+
+  /** Has this roster take effect without a national leader, even if that refuses a paid round. */
+  public void declareEmergency() {
+    ConfigException.require(previous != null, "--emergency needs --from");
+    additions.setIsEmergency(true);
   }
 
   public void addMember(EnrolmentRequest request) {
@@ -76,6 +84,13 @@ public final class RosterDraft {
 
   /** Lists keys that nobody has, so that the member keeps its id until it is replaced. */
   public void revokeMember(String id) {
+    if (previous != null && !getMember(id).isRevoked()) {
+      additions
+          .addRevocationsBuilder()
+          .setCertificateHash(getMember(id).certificateHash())
+          .setMemberId(id)
+          .setRosterVersion(previous.getVersion() + 1);
+    }
     putReplacement(
         getMember(id).withKeysOf(Identity.generate(id)).withKeyMetadata(KeyMetadata.REVOKED));
   }
@@ -118,7 +133,8 @@ public final class RosterDraft {
     Roster roster =
         previous == null
             ? root.signRoster(terms.name(), 1, terms.settings(), listed)
-            : root.signNextRoster(previous, signer, terms.name(), terms.settings(), listed);
+            : root.signNextRoster(
+                previous, signer, terms.name(), terms.settings(), listed, additions.build());
     RosterRules.requirePublishable(roster);
     if (previous != null) {
       RosterRules.requireSuccessor(previous, roster);

@@ -15,9 +15,9 @@ import org.nareva.protocol.v1.RosterDocument;
 import org.nareva.protocol.v1.Signed;
 
 /**
- * The root's separate signature on a roster's national replicas. Unlike the roster, it fits in a
- * TLS handshake, so a key holder with an older roster can authenticate a renewed or replaced
- * replica before it reads any request.
+ * The root's separate signature on a roster's national replicas and operators. Unlike the roster,
+ * it fits in a TLS handshake, so a server with an older roster can authenticate such a member under
+ * its new keys. It may be from a draft, so it permits only calls that carry a roster.
  */
 public final class RosterExcerpt {
   private static final String DOMAIN = "nareva.roster-excerpt.v1";
@@ -27,6 +27,10 @@ public final class RosterExcerpt {
 
   private RosterExcerpt() {}
 
+  public static boolean isListed(Role role) {
+    return role == Role.NATIONAL || role == Role.OPERATOR;
+  }
+
   static Signed signExcerpt(Ed25519PrivateKeyParameters rootKey, RosterDocument roster) {
     RosterDocument.Builder excerpt =
         RosterDocument.newBuilder()
@@ -34,7 +38,7 @@ public final class RosterExcerpt {
             .setVersion(roster.getVersion())
             .addAllRootKeyRotations(roster.getRootKeyRotationsList());
     roster.getMembersList().stream()
-        .filter(member -> member.getRole().equals(Role.NATIONAL.name()))
+        .filter(member -> isListed(Role.valueOf(member.getRole())))
         .forEach(excerpt::addMembers);
     return Signatures.sign(rootKey, DOMAIN, excerpt.build().toByteString());
   }
@@ -81,6 +85,7 @@ public final class RosterExcerpt {
           .map(Member::fromMessage)
           .filter(
               member -> member.certificateHash().equals(Member.computeCertificateHash(chain[0])))
+          .filter(member -> !current.isRevoked(member.certificateHash()))
           .findFirst();
     } catch (InvalidProtocolBufferException | IllegalArgumentException _) {
       return Optional.empty();

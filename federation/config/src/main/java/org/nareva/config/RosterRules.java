@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.nareva.protocol.v1.Revocation;
 
 /** Which roster may follow another. Each method throws {@link ConfigException} with the cause. */
 public final class RosterRules {
@@ -34,18 +35,14 @@ public final class RosterRules {
     requireUnchanged("[training]", before.training(), after.training());
   }
 
-  /** What the root and the national group require of the roster that follows directly. */
+  /** What the root and the operator require of the roster that follows directly. */
   public static void requireSuccessor(Roster previous, Roster next) {
-    requireValidChanges(previous, next);
     requireDescendant(previous, next);
-  }
-
-  private static void requireValidChanges(Roster previous, Roster next) {
-    requireCompatible(previous, next);
     requirePublishable(next);
     requireSameRoles(previous, next);
     requireMajorityKept(previous, next, Roster.NATIONAL_GROUP);
     next.getRegionIds().forEach(regionId -> requireMajorityKept(previous, next, regionId));
+    requireActivatable(previous, next);
     ConfigException.require(
         canReachFloor(next) || !canReachFloor(previous),
         "only %d sites would be in regions of %d or more, so no round could reach min_sites %d",
@@ -54,48 +51,61 @@ public final class RosterRules {
         next.getSettings().minSites());
   }
 
-  /** Applies the rules of signing, as far as a node can that may have missed versions. */
-  public static void requireInstallable(Roster current, Roster next) {
-    ConfigException.require(
-        next.getVersion() != current.getVersion(),
-        "roster version %d is not above version %d; sign it from the current roster. If this node's roster is a discarded draft, stop the node, delete the roster file that its node.toml names, and install again",
-        next.getVersion(),
-        current.getVersion());
-    if (next.getVersion() == current.getVersion() + 1) {
-      requireValidChanges(current, next);
-    } else {
-      requireCompatible(current, next);
-      requirePublishable(next);
-    }
-    // Unlike the national group, a node cannot tell which of the two files was published.
-    ConfigException.require(
-        !next.hasOtherAncestorThan(current),
-        "roster %d was signed from another roster %d than this node's, whose changes it would undo; sign it from the last published roster. If this node's roster is the discarded draft, start the node, which adopts the next published roster, and then install again",
-        next.getVersion(),
-        current.getVersion());
-  }
-
   /** Requires that {@code next}, which is not {@code previous}, can contain all its changes. */
-  static void requireDescendant(Roster previous, Roster next) {
+  public static void requireDescendant(Roster previous, Roster next) {
     requireCompatible(previous, next);
     ConfigException.require(
         !next.hasOtherAncestorThan(previous),
         "roster %d was signed from another roster %d than the current one, whose changes it would undo; sign it from the last published roster",
         next.getVersion(),
         previous.getVersion());
+    requireRevocationsKept(previous, next);
   }
 
-  /**
-   * Returns whether {@code next} is {@code published} or its ancestor, and follows {@code current}
-   * with the same national replicas. The group then elects a leader under either roster.
-   */
-  static boolean mayAwaitActivation(Roster current, Roster next, Roster published) {
-    return current.getVersion() < next.getVersion()
-        && next.getVersion() <= published.getVersion()
-        && !next.conflictsWith(current)
-        && !next.conflictsWith(published)
-        && next.getReplicas(Roster.NATIONAL_GROUP)
-            .equals(current.getReplicas(Roster.NATIONAL_GROUP));
+  /** Requires that {@code next} revokes every certificate that {@code previous} does. */
+  public static void requireRevocationsKept(Roster previous, Roster next) {
+    for (Revocation revocation : previous.getRevocations()) {
+      ConfigException.require(
+          next.isRevoked(revocation.getCertificateHash()),
+          "roster %d would undo the revocation of %s by roster %d; sign it from the last published roster",
+          next.getVersion(),
+          revocation.getMemberId(),
+          revocation.getRosterVersion());
+    }
+  }
+
+  /** Requires that 5 key holders can certify {@code next}, and that a leader can activate it. */
+  private static void requireActivatable(Roster previous, Roster next) {
+    int limit = Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD;
+    ConfigException.require(
+        next.getKeyHolders().stream().filter(Member::isRevoked).count() <= limit,
+        "more than %d key holders would be revoked, so too few could certify this roster; --replace the others",
+        limit);
+    if (next.isEmergency()) {
+      return;
+    }
+    ConfigException.require(
+        countChanged(previous, next.getKeyHolders()) <= limit,
+        "more than %d key holders would be new or revoked; change them in several rosters, or add --emergency if they are lost",
+        limit);
+    List<Member> replicas = previous.getReplicas(Roster.NATIONAL_GROUP);
+    ConfigException.require(
+        2 * replicas.stream().filter(each -> next.isRevoked(each.certificateHash())).count()
+            < replicas.size(),
+        "the revocation would leave no national majority to activate this roster; add --emergency");
+  }
+
+  /** A renewed member keeps running, with its disk, and so does not count. */
+  private static long countChanged(Roster previous, List<Member> members) {
+    return members.stream()
+        .filter(
+            member ->
+                member.isRevoked()
+                    || previous
+                        .findMember(member.id())
+                        .filter(before -> member.equals(before) || member.isRenewalOf(before))
+                        .isEmpty())
+        .count();
   }
 
   /** Requires that no id changes its role, and that only sites change their group. */
@@ -138,6 +148,10 @@ public final class RosterRules {
         size <= MAX_SIZE, "the roster has %d bytes; the limit is %d", size, MAX_SIZE);
     Map<Address, String> owners = new HashMap<>();
     for (Member member : roster.getMembers()) {
+      ConfigException.require(
+          !roster.isRevoked(member.certificateHash()),
+          "the keys of %s are revoked; ask for a new request",
+          member.id());
       for (Address address : Arrays.asList(member.apiAddress(), member.raftAddress())) {
         String owner = address == null ? null : owners.put(address, member.id());
         ConfigException.require(
@@ -157,12 +171,7 @@ public final class RosterRules {
         "group %s must keep the replica ids %s; use --replace or --revoke for one of them",
         groupId,
         getIds(before));
-    // A renewed replica keeps running, with its disk.
-    long changedCount =
-        after.stream()
-            .filter(replica -> !before.contains(replica) || replica.isRevoked())
-            .filter(replica -> !replica.isRenewalOf(previous.requireMember(replica.id())))
-            .count();
+    long changedCount = countChanged(previous, after);
     int limit = Math.max(1, (before.size() - 1) / 2);
     ConfigException.require(
         // An earlier release may have revoked more, and those must stay replaceable.

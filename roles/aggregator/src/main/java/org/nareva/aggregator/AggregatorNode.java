@@ -104,7 +104,7 @@ public final class AggregatorNode implements AutoCloseable {
   }
 
   private void startServices(AggregatorOptions options) throws IOException {
-    replica.config.storeStartupRoster(DurableFiles::write);
+    replica.config.getRosters().storeFirstRoster(DurableFiles::write);
     if (replica.tier == Tier.NATIONAL) {
       closers.push(new RoundAgeRecorder(replica)::close);
     }
@@ -140,6 +140,7 @@ public final class AggregatorNode implements AutoCloseable {
     interceptors.addFirst(marshaller);
     List<BindableService> services = new ArrayList<>(role.getServices());
     services.addFirst(binder);
+    services.add(rosters.createService());
     closers.push(RpcServer.start(replica.config, services, interceptors)::close);
     status = statusHandlers::createStatus;
     stepChecker = health::checkStep;

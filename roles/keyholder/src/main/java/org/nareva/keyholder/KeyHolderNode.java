@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.nareva.config.FirstStartMarker;
 import org.nareva.config.NodeConfig;
@@ -17,6 +16,9 @@ import org.nareva.keyholder.checkpoint.CheckpointFile;
 import org.nareva.keyholder.checkpoint.CheckpointSection;
 import org.nareva.keyholder.checkpoint.CheckpointService;
 import org.nareva.keyholder.checkpoint.HolderCheckpoint;
+import org.nareva.keyholder.checkpoint.RosterVotes;
+import org.nareva.storage.DurableFiles;
+import org.nareva.transport.RosterService;
 import org.nareva.transport.RpcServer;
 
 /** A running key holder. It stores no secret, so closing it loses the round in progress. */
@@ -26,14 +28,11 @@ public final class KeyHolderNode implements AutoCloseable {
   private final RpcServer server;
   private final DrainState drain;
   private final HolderCheckpoint checkpoint;
-  private final RoundTracker rounds;
 
-  private KeyHolderNode(
-      RpcServer server, DrainState drain, HolderCheckpoint checkpoint, RoundTracker rounds) {
+  private KeyHolderNode(RpcServer server, DrainState drain, HolderCheckpoint checkpoint) {
     this.checkpoint = checkpoint;
     this.drain = drain;
     this.server = server;
-    this.rounds = rounds;
   }
 
   /** Starts serving at the node's API address. {@code listener} must be thread-safe. */
@@ -46,13 +45,8 @@ public final class KeyHolderNode implements AutoCloseable {
               .formatted(config.getSelf().id(), config.getSelf().role()));
     }
     var state = new KeyHolderState(config::getMembership, new SecureRandom());
-    var rounds = new RoundTracker();
-    Consumer<KeyHolderEvent> roundListener =
-        event ->
-            rounds.applyEvent(
-                event, config.getRoster().getSettings().schedule(), System.nanoTime());
     Path marker = FirstStartMarker.getFile(config.getFile());
-    List<CheckpointSection> sections = List.of();
+    List<CheckpointSection> sections = List.of(new RosterVotes());
     var checkpoint =
         new HolderCheckpoint(
             new CheckpointFile(config.getDataDirectory()),
@@ -60,18 +54,14 @@ public final class KeyHolderNode implements AutoCloseable {
             sections,
             Files.exists(marker),
             new SecureRandom());
-    var service = new KeyHolderService(config, state, checkpoint, roundListener.andThen(listener));
+    var service = new KeyHolderService(config, state, checkpoint, listener);
     List<BindableService> services =
         List.of(
             service,
+            new RosterService(config.getRosters(), DurableFiles::write, () -> {}),
             new CheckpointService(checkpoint, () -> FirstStartMarker.deleteMarker(marker)));
     return new KeyHolderNode(
-        RpcServer.start(config, services, interceptors), service.drain, checkpoint, rounds);
-  }
-
-  /** Returns the round since which a leader has needed this holder without a gap. */
-  public OptionalLong findRoundInProgress() {
-    return rounds.findRoundInProgress(System.nanoTime());
+        RpcServer.start(config, services, interceptors), service.drain, checkpoint);
   }
 
   /** Returns whether the next holder may be restarted, as far as this one is concerned. */

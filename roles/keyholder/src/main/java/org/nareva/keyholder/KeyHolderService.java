@@ -3,7 +3,6 @@ package org.nareva.keyholder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.stub.StreamObserver;
-import java.io.IOException;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -21,14 +20,14 @@ import org.nareva.protocol.v1.KeyUsageReply;
 import org.nareva.protocol.v1.KeyUsageReport;
 import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.Reason;
-import org.nareva.protocol.v1.RosterFile;
+import org.nareva.protocol.v1.RosterVote;
+import org.nareva.protocol.v1.RosterVoteRequest;
 import org.nareva.protocol.v1.RoundKeyRequest;
 import org.nareva.protocol.v1.ShareDelivery;
 import org.nareva.protocol.v1.ShareDeliveryReply;
 import org.nareva.protocol.v1.ShareSum;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.UnmaskRequest;
-import org.nareva.storage.DurableFiles;
 import org.nareva.transport.Callers;
 
 /** Authorizes each call, passes it to the state machine and reports the outcome. */
@@ -39,6 +38,7 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
   private final NodeConfig config;
   private final KeyHolderState state;
   private final HolderCheckpoint checkpoint;
+  private final RosterVoter voter;
   final DrainState drain = new DrainState(System::nanoTime);
   private final Consumer<KeyHolderEvent> listener;
 
@@ -48,6 +48,7 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
       HolderCheckpoint checkpoint,
       Consumer<KeyHolderEvent> listener) {
     this.checkpoint = checkpoint;
+    voter = new RosterVoter(config, checkpoint);
     this.config = config;
     this.state = state;
     this.listener = listener;
@@ -126,22 +127,15 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
   }
 
   @Override
-  public void setRoster(RosterFile request, StreamObserver<KeyHolderStatus> response) {
+  public void signRoster(RosterVoteRequest request, StreamObserver<RosterVote> response) {
     handleCall(
-        "SetRoster",
-        ROUND_CALLERS,
+        "SignRoster",
+        STATUS_CALLERS,
         response,
-        () -> {
-          try {
-            config.adoptRoster(
-                request.getContent(), request.getPublishedHash(), DurableFiles::write);
-          } catch (IllegalArgumentException e) {
-            throw new RefusedException(Reason.MALFORMED, String.valueOf(e.getMessage()));
-          } catch (IOException e) {
-            throw new RefusedException(Reason.STORAGE_FAILURE, "cannot store the roster: " + e);
-          }
-          return state.getStatus();
-        });
+        () ->
+            RosterVote.newBuilder()
+                .setSignature(voter.signRoster(request.getContent(), Callers.getCaller()))
+                .build());
   }
 
   private ByteString readManifest(ApproveRequest request) {

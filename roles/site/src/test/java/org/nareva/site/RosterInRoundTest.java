@@ -27,7 +27,7 @@ class RosterInRoundTest {
       fixture.trainingDuration = Duration.ofSeconds(3);
       fixture.trainer =
           (model, _) -> {
-            fixture.federation.site.adoptRoster(roster, DurableFiles::write);
+            fixture.federation.site.getRosters().activateCommitted(roster, DurableFiles::write);
             return new float[model.length];
           };
       fixture.startSite();

@@ -228,7 +228,7 @@ class SpendDoubtTest {
     assertThat(Ledger.readContents(site.dataDirectory).doubts()).isEmpty();
     assertThat(readTotal()).isEqualTo(cost);
 
-    config.adoptRoster(renewed.toBytes(), DurableFiles::write);
+    config.getRosters().activateCommitted(renewed.toBytes(), DurableFiles::write);
     site.publishView(3, Phase.PHASE_ENDED);
     site.awaitEvent(SiteEvent.TotalAdopted.class);
 
@@ -263,7 +263,7 @@ class SpendDoubtTest {
     var enrolment = new RosterDraft(root, directory.resolve("roster-2"));
     enrolment.addMember(EnrolmentRequest.read(node.renewKeys(expiry)));
     Roster outdated = enrolment.signRoster(directory.resolve("roster-3"));
-    config.adoptRoster(outdated.toBytes(), DurableFiles::write);
+    config.getRosters().activateCommitted(outdated.toBytes(), DurableFiles::write);
     assertThat(config.getRoster().wasSiteRemoved(SITE_ID)).isTrue();
     EnrolmentRequest renewal = EnrolmentRequest.read(node.renewKeys(expiry));
     site.region.setHighestHeader(signSecondRelease(renewal.member()));
@@ -291,7 +291,7 @@ class SpendDoubtTest {
             RootKey.load(site.federation.nodes.getRootKeyFile()),
             config.getRoster(),
             EnrolmentRequest.read(request).member());
-    assertThat(config.adoptRoster(renewed.toBytes(), DurableFiles::write)).isTrue();
+    assertThat(config.getRosters().activateCommitted(renewed.toBytes(), DurableFiles::write)).isTrue();
     deleteFiles("{ledger.db*,spend.hwm}");
 
     site.startSite();

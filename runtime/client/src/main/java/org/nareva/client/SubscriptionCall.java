@@ -97,7 +97,7 @@ final class SubscriptionCall {
     if (view == null) {
       throw Status.UNAVAILABLE.withDescription("the leader ended the subscription").asException();
     }
-    if (view.getRosterVersion() > rosters.getVersion()) {
+    if (rosters.lacksRoster(view.getRosterVersion())) {
       rosters.fetchRoster(target.replica(), target.stallTimeout());
     }
     if (view.getRosterVersion() > rosters.getVersion()) {

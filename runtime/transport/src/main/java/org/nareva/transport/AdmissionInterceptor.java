@@ -31,6 +31,7 @@ import org.nareva.config.Roster;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.KeyHolderGrpc;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RostersGrpc;
 
 /**
  * Identifies the caller before any request is read. The roster is consulted for each call, so a
@@ -41,11 +42,11 @@ import org.nareva.protocol.v1.Reason;
 final class AdmissionInterceptor implements ServerInterceptor {
   private record Credentials(Member member, X509Certificate certificate) {}
 
-  /** All that a replica may call until the key holder has the roster that lists it. */
-  private static final Set<String> ROSTER_METHODS =
+  /** All that a member may call until this server has the roster that lists it. */
+  static final Set<String> ROSTER_METHODS =
       Set.of(
-          KeyHolderGrpc.getGetStatusMethod().getFullMethodName(),
-          KeyHolderGrpc.getSetRosterMethod().getFullMethodName());
+          RostersGrpc.getExchangeRostersMethod().getFullMethodName(),
+          KeyHolderGrpc.getSignRosterMethod().getFullMethodName());
 
   private final NodeConfig config;
   private final ServerLimits limits;
@@ -60,7 +61,7 @@ final class AdmissionInterceptor implements ServerInterceptor {
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-    long rosterVersion = config.getRoster().getVersion();
+    Roster roster = config.getRoster();
     byte[] originCertificate = headers.get(Forwarding.ORIGIN);
     Credentials credentials = identifyCaller(call, originCertificate);
     Member caller = credentials.member();
@@ -80,7 +81,7 @@ final class AdmissionInterceptor implements ServerInterceptor {
             () -> identifyCaller(call, originCertificate));
     openCalls.add(admitted);
     Context.current().addListener(_ -> openCalls.remove(admitted), Runnable::run);
-    if (config.getRoster().getVersion() != rosterVersion) {
+    if (!config.getRoster().equals(roster)) {
       admitted.closeIfRevoked();
     }
     return admitted;
@@ -109,9 +110,9 @@ final class AdmissionInterceptor implements ServerInterceptor {
   private Credentials identifyCaller(ServerCall<?, ?> call, byte @Nullable [] originCertificate) {
     try {
       if (ROSTER_METHODS.contains(call.getMethodDescriptor().getFullMethodName())) {
-        Optional<Member> replica = Tls.findNewerReplica(config, getClientChain(call));
-        if (replica.isPresent()) {
-          return new Credentials(replica.get(), getClientCertificate(call));
+        Optional<Member> member = Tls.findNewerMember(config, getClientChain(call));
+        if (member.isPresent()) {
+          return new Credentials(member.get(), getClientCertificate(call));
         }
       }
       Roster roster = config.getRoster();

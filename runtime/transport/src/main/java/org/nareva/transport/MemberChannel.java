@@ -16,7 +16,7 @@ import org.nareva.config.NodeConfig;
 /**
  * A channel to one member under the current roster. When the member's entry or this node's keys
  * change, or either certificate expires, the next call closes the old connection with its calls,
- * and dials again. A roster that omits the member's certificate closes it at once.
+ * and dials again. A roster that omits or revokes the member's certificate closes it at once.
  */
 public final class MemberChannel extends ManagedChannel {
   /** Everything that the outcome of a handshake depends on. */
@@ -49,6 +49,7 @@ public final class MemberChannel extends ManagedChannel {
         .getRoster()
         .findMember(target.id())
         .filter(listed -> listed.certificateHash().equals(target.certificateHash()))
+        .filter(listed -> !config.getRoster().isRevoked(listed.certificateHash()))
         .isEmpty()) {
       var _ = getDelegate();
     }
@@ -67,7 +68,11 @@ public final class MemberChannel extends ManagedChannel {
     // The trust manager refuses a member that is no longer listed.
     Member target = listed.orElse(lastTarget);
     boolean expired = Tls.findExpiredCertificate(config, target, Instant.now()).isPresent();
-    return new HandshakeInputs(target, config.getIdentity(), listed.isPresent(), expired);
+    return new HandshakeInputs(
+        target,
+        config.getIdentity(),
+        listed.isPresent() && !config.getRoster().isRevoked(target.certificateHash()),
+        expired);
   }
 
   private synchronized ManagedChannel getDelegate() {

@@ -7,89 +7,50 @@ import io.grpc.ClientInterceptor;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
 import java.security.KeyStore.PrivateKeyEntry;
-import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.util.List;
 import java.util.function.Consumer;
-import javax.net.ssl.X509ExtendedKeyManager;
 import org.nareva.config.Identity;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
+import org.nareva.config.Roster;
 import org.nareva.config.RosterExcerpt;
-import org.nareva.protocol.v1.AggregatorGrpc;
-import org.nareva.protocol.v1.KeyHolderGrpc;
-import org.nareva.transport.LeafTrustManager.LeafCheck;
 
-/**
- * Opens channels that carry only a roster, between nodes whose rosters pin different certificates.
- * The server authenticates {@code identity} as on any connection. The client checks the server
- * less, because the root's signature authenticates a roster.
- */
+/** Opens channels that carry only rosters, between nodes whose rosters may refuse each other. */
 public final class RosterChannels {
   private RosterChannels() {}
 
   /**
-   * Permits {@code GetRoster}. Accepts any certificate, which only a newer roster may list, and
-   * passes it to {@code certificateListener}.
+   * Accepts any server certificate, and passes it to {@code certificateListener}. The server
+   * authenticates {@code identity} by its own roster, or by the {@link RosterExcerpt} of {@code
+   * roster}.
    */
-  public static ManagedChannel openToReplica(
-      NodeConfig config,
-      Member replica,
-      Identity identity,
-      Consumer<X509Certificate> certificateListener) {
-    return openChannel(
-        config,
-        replica,
-        Tls.createKeyManager(identity),
-        chain -> certificateListener.accept(chain[0]),
-        List.of(AggregatorGrpc.getGetRosterMethod()));
-  }
-
-  /**
-   * Permits {@code GetStatus} and {@code SetRoster}. Accepts the holder's listed certificate and
-   * the one that it renewed, also after their expiry. Presents the {@link RosterExcerpt}.
-   */
-  public static ManagedChannel openToKeyHolder(
-      NodeConfig config, Member holder, Identity identity) {
-    LeafCheck check =
-        chain -> {
-          if (!List.of(holder.certificateHash(), holder.keyMetadata().renewedCertificateHash())
-              .contains(Member.computeCertificateHash(chain[0]))) {
-            throw new CertificateException("peer certificate is not one of " + holder.id());
-          }
-        };
-    var entry =
-        new PrivateKeyEntry(
-            identity.getTlsKey(), RosterExcerpt.createChain(config.getRoster(), identity));
-    return openChannel(
-        config,
-        holder,
-        Tls.createKeyManager(() -> entry),
-        check,
-        List.of(KeyHolderGrpc.getGetStatusMethod(), KeyHolderGrpc.getSetRosterMethod()));
-  }
-
-  private static ManagedChannel openChannel(
+  public static ManagedChannel openChannel(
       NodeConfig config,
       Member server,
-      X509ExtendedKeyManager keys,
-      LeafCheck serverCheck,
-      List<MethodDescriptor<?, ?>> permittedMethods) {
+      Identity identity,
+      Roster roster,
+      Consumer<X509Certificate> certificateListener) {
+    var entry =
+        new PrivateKeyEntry(
+            identity.getTlsKey(),
+            RosterExcerpt.isListed(config.getSelf().role())
+                ? RosterExcerpt.createChain(roster, identity)
+                : new X509Certificate[] {identity.getCertificate()});
     return Channels.dialMember(
         config,
         server,
         ProxySettings.parse(System.getenv()),
-        Tls.createClientContext(keys, serverCheck),
-        new MethodFilter(permittedMethods),
+        Tls.createClientContext(
+            Tls.createKeyManager(() -> entry), chain -> certificateListener.accept(chain[0])),
+        new MethodFilter(),
         new StallPolicy());
   }
 
-  private record MethodFilter(List<MethodDescriptor<?, ?>> permittedMethods)
-      implements ClientInterceptor {
+  private record MethodFilter() implements ClientInterceptor {
     @Override
     public <Q, R> ClientCall<Q, R> interceptCall(
         MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
-      if (!permittedMethods.contains(method)) {
+      if (!AdmissionInterceptor.ROSTER_METHODS.contains(method.getFullMethodName())) {
         throw new IllegalArgumentException(
             "a roster channel does not permit " + method.getFullMethodName());
       }

@@ -23,7 +23,6 @@ import org.nareva.config.CertificateExpiry;
 import org.nareva.config.Identity;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
-import org.nareva.config.Role;
 import org.nareva.config.Roster;
 import org.nareva.config.RosterExcerpt;
 import org.nareva.transport.LeafTrustManager.LeafCheck;
@@ -88,11 +87,10 @@ public final class Tls {
     return peer;
   }
 
-  /** At a key holder, returns the valid national replica that only a newer roster lists. */
-  static Optional<Member> findNewerReplica(NodeConfig config, X509Certificate[] chain) {
+  /** Returns the valid national replica or operator that only a newer roster lists. */
+  static Optional<Member> findNewerMember(NodeConfig config, X509Certificate[] chain) {
     Roster roster = config.getRoster();
-    if (config.getSelf().role() != Role.KEY_HOLDER
-        || roster.findCertificateOwner(chain[0]).isPresent()) {
+    if (roster.findCertificateOwner(chain[0]).isPresent()) {
       return Optional.empty();
     }
     return RosterExcerpt.findLeafOwner(roster, chain)
@@ -110,7 +108,7 @@ public final class Tls {
   static SslContext createServerContext(NodeConfig config) {
     LeafCheck clientCheck =
         chain -> {
-          if (findNewerReplica(config, chain).isEmpty()) {
+          if (findNewerMember(config, chain).isEmpty()) {
             authenticatePeer(config.getRoster(), chain[0], _ -> true);
           }
         };

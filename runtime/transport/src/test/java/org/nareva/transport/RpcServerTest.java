@@ -78,7 +78,6 @@ import org.nareva.protocol.v1.KeyHolderGrpc;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.ReplicaStatus;
-import org.nareva.protocol.v1.RosterFile;
 import org.nareva.protocol.v1.SpendRecord;
 import org.nareva.protocol.v1.SpendRequest;
 import org.nareva.protocol.v1.StatusRequest;
@@ -559,7 +558,7 @@ class RpcServerTest {
     do {
       lifetime = lifetime.multipliedBy(2);
       assertThat(lifetime).isLessThan(Duration.ofMinutes(2));
-      serverConfig.adoptRoster(signRenewal(id, Instant.now().plus(lifetime)), Files::write);
+      serverConfig.getRosters().activateCommitted(signRenewal(id, Instant.now().plus(lifetime)), Files::write);
       Identity site = federation.loadNode(SITE_ID).getIdentity();
       channel = id.equals(SITE_ID) ? openCustomChannel(createClientTls(site)) : openSiteChannel();
     } while (findCallFailure(channel) != null);
@@ -580,7 +579,7 @@ class RpcServerTest {
     // On a loaded machine, a certificate can expire before the stream opens.
     do {
       lifetime = lifetime.multipliedBy(2);
-      serverConfig.adoptRoster(signRenewal(SITE_ID, Instant.now().plus(lifetime)), Files::write);
+      serverConfig.getRosters().activateCommitted(signRenewal(SITE_ID, Instant.now().plus(lifetime)), Files::write);
       channel = openCustomChannel(createClientTls(federation.loadNode(SITE_ID).getIdentity()));
       stream = AggregatorGrpc.newBlockingV2Stub(channel).upload();
     } while (findCallFailure(channel) != null);
@@ -608,7 +607,7 @@ class RpcServerTest {
     draft.revokeMember(revokedId);
 
     (revokedId.equals(SITE_ID) ? serverConfig : siteConfig)
-        .adoptRoster(draft.signRoster(directory.resolve("roster-2")).toBytes(), Files::write);
+        .getRosters().activateCommitted(draft.signRoster(directory.resolve("roster-2")).toBytes(), Files::write);
 
     assertThat(Status.fromThrowable(uploadCancellation.get(20, TimeUnit.SECONDS)).getCode())
         .isEqualTo(Status.Code.CANCELLED);
@@ -620,22 +619,13 @@ class RpcServerTest {
   }
 
   @Test
-  void rosterChannelCarriesNoOtherCallAndSendsNoRosterToAnotherServer() {
+  void rosterChannelCarriesNoOtherCall() {
     NodeConfig site = federation.loadNode(SITE_ID);
     Member replica = site.getRoster().findMember(SERVER_ID).orElseThrow();
     assertThat(
             findCallFailure(
                 registerChannel(
-                    RosterChannels.openToReplica(site, replica, site.getIdentity(), _ -> {}))))
+                    RosterChannels.openChannel(site, replica, site.getIdentity(), site.getRoster(), _ -> {}))))
         .hasMessageContaining("does not permit");
-
-    Member otherAtSameAddress =
-        Provisioner.create(plan, directory.resolve("other")).loadNode(SERVER_ID).getSelf();
-    var stub =
-        KeyHolderGrpc.newBlockingStub(
-            registerChannel(
-                RosterChannels.openToKeyHolder(site, otherAtSameAddress, site.getIdentity())));
-    assertThat(catchThrowable(() -> stub.setRoster(RosterFile.getDefaultInstance())))
-        .hasRootCauseMessage("peer certificate is not one of " + SERVER_ID);
   }
 }

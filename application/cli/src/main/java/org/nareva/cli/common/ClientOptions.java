@@ -1,5 +1,7 @@
 package org.nareva.cli.common;
 
+import org.nareva.storage.DurableFiles;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -7,7 +9,7 @@ import java.time.Instant;
 import java.util.List;
 import org.nareva.client.GroupClient;
 import org.nareva.client.NodeProber;
-import org.nareva.client.RosterRecovery;
+import org.nareva.client.RosterExchange;
 import org.nareva.client.status.FederationStatus;
 import org.nareva.config.CertificateExpiry;
 import org.nareva.config.ConfigException;
@@ -70,10 +72,15 @@ final class ClientOptions {
   public static void refreshRoster(NodeConfig operator, Duration commandTimeout)
       throws InterruptedException {
     Duration timeout = commandTimeout.dividedBy(3);
+    try {
+      operator.getRosters().storeFirstRoster(DurableFiles::write);
+    } catch (IOException _) {
+      // The commands also work from a read-only directory, until the roster changes.
+    }
     try (GroupClient client = openClient(operator)) {
       client.refreshRoster(timeout);
     }
-    new RosterRecovery(operator, timeout).exchangeRosters();
+    new RosterExchange(operator, timeout).exchangeAfterFailures();
   }
 
   public FederationStatus fetchStatus(NodeConfig operator) throws InterruptedException {
@@ -89,7 +96,7 @@ final class ClientOptions {
     if (expiry.isExpired(now)) {
       throw new IllegalStateException(
           expiry.describeWithAdvice(now)
-              + ", then publish that roster with 'nareva enrol install' on a national replica");
+              + ", then sign that roster with --emergency, and publish it");
     }
     try (GroupClient client = openClient(operator)) {
       return client.callLeader(AggregatorGrpc.getControlMethod(), request, getTimeout());

@@ -25,10 +25,8 @@ import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
 import org.nareva.config.Roster;
-import org.nareva.protocol.v1.AggregatorGrpc;
-import org.nareva.protocol.v1.KeyHolderGrpc;
-import org.nareva.protocol.v1.KeyHolderStatusRequest;
-import org.nareva.protocol.v1.RosterRequest;
+import org.nareva.protocol.v1.RosterSet;
+import org.nareva.protocol.v1.RostersGrpc;
 import org.nareva.transport.Channels;
 import org.nareva.transport.Tls;
 
@@ -115,17 +113,15 @@ final class NetworkChecks {
     ManagedChannel channel = Channels.open(config, target);
     try {
       boolean hasHigherRoster =
-          target.role() == Role.KEY_HOLDER
-              ? KeyHolderGrpc.newBlockingStub(channel)
-                      .withDeadlineAfter(timeout)
-                      .getStatus(KeyHolderStatusRequest.getDefaultInstance())
-                      .getRosterVersion()
-                  > ownVersion
-              : !AggregatorGrpc.newBlockingStub(channel)
+          RostersGrpc.newBlockingStub(channel)
                   .withDeadlineAfter(timeout)
-                  .getRoster(RosterRequest.newBuilder().setKnownVersion(ownVersion).build())
-                  .getContent()
-                  .isEmpty();
+                  .exchangeRosters(
+                      RosterSet.newBuilder()
+                          .setActiveVersion(ownVersion)
+                          .setPublishedVersion(ownVersion)
+                          .build())
+                  .getActiveVersion()
+              > ownVersion;
       return Diagnosis.pass(
           subject,
           "mutual TLS works"

@@ -224,19 +224,10 @@ final class EnrolCommand {
     @Parameters(index = "1", paramLabel = "ROSTER", description = "The consortium's roster file.")
     Path rosterFile;
 
-    @Option(
-        names = "--now",
-        description =
-            "Have a running node adopt it without waiting for the round in progress, which may then be refused.")
-    boolean isUrgent;
-
     @Override
     public Integer call() throws IOException {
       NodeDirectory directory = NodeDirectory.open(path);
       Roster roster = directory.installRoster(rosterFile, DurableFiles::write);
-      if (isUrgent) {
-        directory.markRosterUrgent(roster, DurableFiles::write);
-      }
       PrintWriter out = spec.commandLine().getOut();
       out.printf(
           "Installed roster %d of %s as %s.%n",
@@ -251,6 +242,11 @@ final class EnrolCommand {
             policy.budget().delta(),
             policy.budget().plannedRounds(),
             policy.minSites());
+      }
+      if (config.getRoster().getVersion() < roster.getVersion()) {
+        out.printf(
+            "The node keeps roster %d until this one is published and active.%n",
+            config.getRoster().getVersion());
       }
       out.printf(
           "Check the node with 'nareva doctor %s'. A running node needs no restart.%n", path);

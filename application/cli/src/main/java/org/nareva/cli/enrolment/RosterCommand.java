@@ -13,13 +13,9 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.nareva.cli.common.ClientOptions;
 import org.nareva.cli.common.Output;
-import org.nareva.client.UnavailableException;
-import org.nareva.config.ConfigException;
 import org.nareva.config.EnrolmentRequest;
 import org.nareva.config.Member;
-import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
 import org.nareva.config.RootKey;
 import org.nareva.config.Roster;
@@ -28,14 +24,9 @@ import org.nareva.config.RosterRules;
 import org.nareva.config.Settings;
 import org.nareva.derivation.CalibrationForecast;
 import org.nareva.protocol.Hashes;
-import org.nareva.protocol.RefusedException;
-import org.nareva.protocol.v1.ControlReply;
-import org.nareva.protocol.v1.ControlRequest;
-import org.nareva.protocol.v1.Reason;
 import org.nareva.storage.DurableFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -49,7 +40,7 @@ import picocli.CommandLine.Spec;
       RosterCommand.Keygen.class,
       InspectCommand.class,
       RosterCommand.Sign.class,
-      RosterCommand.Publish.class
+      PublishRosterCommand.class
     })
 @SuppressWarnings("NullAway.Init")
 public // picocli sets the fields.
@@ -138,6 +129,12 @@ final class RosterCommand {
     List<String> removedRegionIds = new ArrayList<>();
 
     @Option(
+        names = "--emergency",
+        description =
+            "Have it take effect at once and without a national leader. That refuses a round in progress.")
+    boolean isEmergency;
+
+    @Option(
         names = {"-o", "--output"},
         required = true,
         paramLabel = "FILE",
@@ -149,6 +146,9 @@ final class RosterCommand {
       RosterDraft draft = new RosterDraft(RootKey.load(rootKeyFile), previousFile);
       if (newRootKeyFile != null) {
         draft.rotateRootKey(RootKey.load(newRootKeyFile));
+      }
+      if (isEmergency) {
+        draft.declareEmergency();
       }
       List<EnrolmentRequest> added = readRequests(additions);
       List<EnrolmentRequest> replaced = readRequests(replacements);
@@ -184,57 +184,6 @@ final class RosterCommand {
     }
   }
 
-  @Command(name = "publish", description = "Give a signed roster to the running national group.")
-  static final class Publish implements Callable<Integer> {
-    @Spec CommandSpec spec;
-    @Mixin ClientOptions options;
-
-    @Parameters(index = "1", paramLabel = "ROSTER", description = "The signed roster.")
-    Path file;
-
-    @Override
-    public Integer call() throws InterruptedException {
-      NodeConfig config = options.loadOperatorConfig();
-      Roster roster = config.readRoster(file);
-      var request = ControlRequest.newBuilder().setPublishRoster(roster.toBytes()).build();
-      ControlReply reply;
-      try {
-        reply = options.sendControl(config, request);
-      } catch (RefusedException e) {
-        throw e.getReason() == Reason.MALFORMED
-            ? new ConfigException(file + ": " + e.getRefusal().getDetail(), e)
-            : e;
-      }
-      spec.commandLine()
-          .getOut()
-          .printf(
-              "Published roster %d. It takes effect as soon as no round is in progress.%n",
-              roster.getVersion());
-      if (reply.getIsUnwitnessed()) {
-        awaitRegions(request);
-      }
-      return ExitCode.OK;
-    }
-
-    /** The leader delays each reply while too few regions store the roster. */
-    private void awaitRegions(ControlRequest request) throws InterruptedException {
-      String message =
-          "the roster is published, but too few regions are known to store it, so a restore of the"
-              + " national group would undo it; repeat this command once half of them run";
-      long deadlineNanos = System.nanoTime() + options.getTimeout().toNanos();
-      try {
-        // The roster may have renewed the operator's own certificate.
-        while (options.sendControl(options.loadOperatorConfig(), request).getIsUnwitnessed()) {
-          if (System.nanoTime() - deadlineNanos > 0) {
-            throw new IllegalStateException(message);
-          }
-        }
-      } catch (RefusedException | UnavailableException e) {
-        throw new IllegalStateException(message + ". The last check failed: " + e.getMessage(), e);
-      }
-    }
-  }
-
   static void printWarnings(PrintWriter out, Roster roster) {
     for (String regionId : roster.getRegionIds()) {
       long siteCount = countUnrevoked(roster.getSites(regionId));
@@ -246,12 +195,6 @@ final class RosterCommand {
     }
     if (!RosterRules.canReachFloor(roster)) {
       out.println("privacy.min_sites exceeds the number of sites, so every round will be refused.");
-    }
-    long holderCount = countUnrevoked(roster.getKeyHolders());
-    if (holderCount < Roster.KEY_THRESHOLD) {
-      out.printf(
-          "Only %d key holders have keys, fewer than %d, so no round can run.%n",
-          holderCount, Roster.KEY_THRESHOLD);
     }
     CalibrationForecast.findWarning(roster).ifPresent(out::println);
   }

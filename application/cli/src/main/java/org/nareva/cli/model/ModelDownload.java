@@ -15,7 +15,7 @@ import java.time.Duration;
 import java.util.OptionalLong;
 import org.nareva.cli.common.ClientOptions;
 import org.nareva.client.GroupClient;
-import org.nareva.client.RosterRecovery;
+import org.nareva.client.RosterExchange;
 import org.nareva.client.UnavailableException;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
@@ -63,7 +63,7 @@ public final class ModelDownload {
     } catch (UnavailableException e) {
       // A site that is stopped has not followed its region's renewal.
       if (config.getSelf().role() == Role.SITE) {
-        new RosterRecovery(config, timeout).exchangeRosters();
+        new RosterExchange(config, timeout).exchangeAfterFailures();
       }
       if (config.getRoster().getVersion() == rosterVersion) {
         throw e;

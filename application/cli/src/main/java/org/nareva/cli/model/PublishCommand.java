@@ -62,7 +62,7 @@ abstract class PublishCommand implements Callable<Integer> {
     // end.
     while (true) {
       long rosterVersion = config.getRoster().getVersion();
-      try (var _ = RosterWatcher.startRecovery(config)) {
+      try (var _ = RosterWatcher.start(config)) {
         return runRequest(config);
       } catch (RefusedException e) {
         if (e.getReason() != Reason.UNAUTHORIZED) {

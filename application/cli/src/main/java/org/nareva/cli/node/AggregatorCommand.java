@@ -3,7 +3,6 @@ package org.nareva.cli.node;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.nareva.aggregator.AggregatorNode;
@@ -11,8 +10,6 @@ import org.nareva.aggregator.AggregatorOptions;
 import org.nareva.config.NodeConfig;
 import org.nareva.monitoring.EventLogs;
 import org.nareva.monitoring.Monitor;
-import org.nareva.protocol.v1.Phase;
-import org.nareva.protocol.v1.RoundView;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -34,22 +31,6 @@ final class AggregatorCommand extends NodeCommand {
               + " Committed data can be lost if the disk is an old copy.")
   boolean overrideFence;
 
-  private AggregatorNode node;
-
-  @Override
-  OptionalLong findRoundInProgress(NodeConfig config) {
-    RoundView view = node.getStatus().getView();
-    return view.getRound() > 0 && view.getPhase() != Phase.PHASE_ENDED
-        ? OptionalLong.of(view.getRound())
-        : OptionalLong.empty();
-  }
-
-  @Override
-  boolean hasLeader() {
-    var status = node.getStatus();
-    return status.getLeader() || (status.getReady() && !status.getIsolated());
-  }
-
   @Override
   void startNodes(Monitor monitor) throws IOException {
     NodeConfig config = loadConfig(path, "aggregator");
@@ -63,6 +44,7 @@ final class AggregatorCommand extends NodeCommand {
     // The start uses up the restart token, so a signal during it must still close the replica.
     var started = new CompletableFuture<AutoCloseable>();
     registerResource(() -> started.get(START_TIMEOUT_SECONDS, TimeUnit.SECONDS).close());
+    AggregatorNode node;
     try {
       node = AggregatorNode.start(config, options);
       started.complete(node);

@@ -3,7 +3,6 @@ package org.nareva.cli.node;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.OptionalLong;
 import org.nareva.config.NodeConfig;
 import org.nareva.keyholder.KeyHolderNode;
 import org.nareva.monitoring.EventLogs;
@@ -18,20 +17,13 @@ final class KeyHolderCommand extends NodeCommand {
   @Parameters(paramLabel = "NODE", description = "The key holder's directory or node.toml.")
   Path path;
 
-  private KeyHolderNode node;
-
-  @Override
-  OptionalLong findRoundInProgress(NodeConfig config) {
-    return node.findRoundInProgress();
-  }
-
   @Override
   void startNodes(Monitor monitor) throws IOException {
     NodeConfig config = loadConfig(path, "keyholder");
     String id = config.getSelf().id();
     var listener =
         EventLogs.createKeyHolderListener(id).andThen(monitor.createKeyHolderListener(config));
-    node = registerResource(KeyHolderNode.start(config, List.of(), listener));
+    KeyHolderNode node = registerResource(KeyHolderNode.start(config, List.of(), listener));
     registerResource(
         () -> {
           EventLogs.getLogger(id).info("stopping once no round needs this holder's key");

@@ -5,7 +5,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -49,16 +48,6 @@ public abstract class NodeCommand implements Callable<Integer> {
 
   abstract void startNodes(Monitor monitor) throws Exception;
 
-  /** Returns the round that an installed roster must wait for at the node of {@code config}. */
-  OptionalLong findRoundInProgress(NodeConfig config) {
-    return OptionalLong.empty();
-  }
-
-  /** Returns false for a replica that neither leads nor follows a leader. */
-  boolean hasLeader() {
-    return true;
-  }
-
   @Override
   public Integer call() throws Exception {
     CompilerWorkaround.requireEnabled();
@@ -86,8 +75,7 @@ public abstract class NodeCommand implements Callable<Integer> {
     ScheduledExecutorService timer =
         registerResource(Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory()));
     for (NodeConfig config : configs) {
-      registerResource(
-          RosterWatcher.start(config, () -> findRoundInProgress(config), this::hasLeader));
+      registerResource(RosterWatcher.start(config));
       var warnings = new CertificateWarnings(config);
       Logger log = EventLogs.getLogger(config.getSelf().id());
       Runnable logWarnings =

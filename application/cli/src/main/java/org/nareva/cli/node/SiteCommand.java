@@ -5,11 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.nareva.client.RegionClient;
@@ -43,13 +39,6 @@ final class SiteCommand extends NodeCommand {
       arity = "1..*",
       description = "The site's directory or node.toml. Several sites share the process.")
   List<Path> paths;
-
-  private final Map<NodeConfig, SiteNode> nodes = new HashMap<>();
-
-  @Override
-  OptionalLong findRoundInProgress(NodeConfig config) {
-    return Objects.requireNonNull(nodes.get(config)).findPayableRound();
-  }
 
   @Override
   void startNodes(Monitor monitor) throws IOException {
@@ -85,7 +74,6 @@ final class SiteCommand extends NodeCommand {
       RegionClient upstream = upstreams.get(index);
       var listener = createListener(config, monitor);
       SiteNode node = registerResource(SiteNode.start(config, process, plan, upstream, listener));
-      nodes.put(config, node);
       monitor.addSite(config, node);
       EventLogs.getLogger(id)
           .info(

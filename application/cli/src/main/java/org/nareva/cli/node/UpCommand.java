@@ -11,7 +11,7 @@ import java.util.concurrent.Callable;
 import org.nareva.cli.common.ClientOptions;
 import org.nareva.cli.common.Output;
 import org.nareva.client.GroupClient;
-import org.nareva.client.RosterRecovery;
+import org.nareva.client.RosterExchange;
 import org.nareva.client.status.FederationStatus;
 import org.nareva.config.Address;
 import org.nareva.config.ConfigException;
@@ -86,7 +86,7 @@ final class UpCommand implements Callable<Integer> {
       while (processes.getProcessCount() > 0) {
         Thread.sleep(POLL_INTERVAL);
         reportEndedChildren(processes);
-        new RosterRecovery(operator, STATUS_TIMEOUT).exchangeRosters();
+        new RosterExchange(operator, STATUS_TIMEOUT).exchangeAfterFailures();
         Optional<ReplicaStatus> leader =
             national.getStatuses(STATUS_TIMEOUT).values().stream()
                 .flatMap(Optional::stream)

@@ -40,7 +40,6 @@ class AuthorizationTest {
           "GetStatus",
           "GetVersion",
           "GetVersionChain",
-          "GetRoster",
           "Download",
           "Subscribe",
           "GetSpend",
@@ -48,7 +47,7 @@ class AuthorizationTest {
           "Upload",
           "UploadTrial");
   private static final Set<String> READ_METHODS =
-      Set.of("GetStatus", "GetVersion", "GetVersionChain", "GetRoster", "Download");
+      Set.of("GetStatus", "GetVersion", "GetVersionChain", "Download");
   private static final String REGION_ID = "region-0-replica-0";
 
   @TempDir Path directory;
@@ -64,13 +63,13 @@ class AuthorizationTest {
             List.of("region-0-site-0", REGION_ID),
             Sets.union(CHILD_METHODS, Set.of("RequestGrant")),
             List.of(REGION_ID, REGION_ID),
-            Set.of("GetStatus", "GetRoster"),
+            Set.of("GetStatus"),
             List.of("operator", REGION_ID),
             READ_METHODS,
             List.of("national-0", REGION_ID),
-            Set.of("GetStatus", "GetRoster", "Download", "ReadChain", "StoreChain", "CopyVersion"),
+            Set.of("GetStatus", "Download", "ReadChain", "StoreChain", "CopyVersion"),
             List.of("national-0", "national-0"),
-            Set.of("GetStatus", "GetRoster", "SignVersion"),
+            Set.of("GetStatus", "SignVersion"),
             List.of(REGION_ID, "national-0"),
             regionMethods,
             List.of("region-1-replica-0", "national-0"),

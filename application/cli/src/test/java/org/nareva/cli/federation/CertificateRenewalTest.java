@@ -1,5 +1,7 @@
 package org.nareva.cli.federation;
 
+import org.nareva.storage.DurableFiles;
+import org.nareva.config.CertifiedRoster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.nareva.cli.CommandResult.runCommand;
@@ -114,9 +116,7 @@ class CertificateRenewalTest {
     List<String> ids = new ArrayList<>(listIds(member -> member.role() == Role.REGION));
     ids.addAll(List.of("keyholder-0", "keyholder-1", "keyholder-2", "north-site-1"));
     pauseTraining();
-    Path roster = signExpiredCertificates(ids);
-    Consortium.publishWithoutRegions(operator, roster);
-    installRoster(ids);
+    expireCertificates(ids);
 
     JsonNode status = awaitStatus(each -> listServerIds(each, "expired").size() == 6);
     assertThat(status.findParents("safe_to_restart"))
@@ -134,15 +134,9 @@ class CertificateRenewalTest {
   }
 
   @Test
-  void expiredOperatorCallsNoServerDownOrSafeAndIsRenewedThroughANationalReplica()
+  void expiredOperatorCallsNoServerDownOrSafeAndIsRenewedByAnEmergencyRoster()
       throws Exception {
-    runSuccessfully(
-        "roster",
-        "publish",
-        operator,
-        signExpiredCertificates(List.of("operator")),
-        "--timeout=120");
-    installRoster(List.of("operator"));
+    expireCertificates(List.of("operator"));
 
     JsonNode status = runCommand("status", operator, "--json").parseJson();
     assertThat(status.findValuesAsString("state"))
@@ -151,27 +145,22 @@ class CertificateRenewalTest {
     assertThat(status.findValuesAsString("safe_to_restart")).containsOnly("false");
     String message = "the certificate of operator expired at " + PAST_EXPIRY;
     assertThat(runCommand("status", operator).out()).contains(message).doesNotContain("down");
-    assertThat(runCommand("pause", operator).err()).contains(message, "enrol install");
+    assertThat(runCommand("pause", operator).err()).contains(message, "--emergency");
     assertThat(
             runCommand("model", "get", operator, "--timeout=3", "-o", path.resolve("model")).err())
         .contains(message);
 
-    consortium.rosterFile =
-        consortium.signRoster("--replace", renewKeys(List.of("operator"), computeExpiry(100)));
-    installRoster(List.of("national-1"));
+    consortium.publishRoster("--emergency", "--replace", renewKeys(List.of("operator"), computeExpiry(100)));
     awaitTraining();
   }
 
   @Test
   void federationWhoseCertificatesHaveAllExpiredIsRenewed() throws Exception {
     List<String> ids = listIds(_ -> true);
-    signExpiredCertificates(ids);
-    installRoster(ids);
+    expireCertificates(ids);
     awaitConfigs(config -> config.getCertificateExpiry().time().equals(PAST_EXPIRY));
 
-    consortium.rosterFile = consortium.signRoster("--replace", renewKeys(ids, computeExpiry(100)));
-    installRoster(List.of("national-2"));
-    installRoster(listIds(member -> member.role() == Role.KEY_HOLDER));
+    consortium.publishRoster("--emergency", "--replace", renewKeys(ids, computeExpiry(100)));
     awaitTraining();
   }
 
@@ -184,9 +173,19 @@ class CertificateRenewalTest {
                 && status.at("/groups/0/phase").asString().equals("ended"));
   }
 
+  /** Activates the roster on every node, since one with expired keys could not fetch it. */
+  private static void expireCertificates(List<String> ids) throws Exception {
+    var _ = signExpiredCertificates(ids);
+    CertifiedRoster roster = Consortium.certifyRoster(consortium.directory, consortium.readRoster());
+    consortium.directory.loadOperator().getRosters().activateRoster(roster, DurableFiles::write);
+    for (String id : WATCHERS.keySet()) {
+      federation.getStartedConfig(id).getRosters().activateRoster(roster, DurableFiles::write);
+    }
+  }
+
   private static void startNode(String id) throws IOException {
     federation.startNode(id);
-    WATCHERS.put(id, RosterWatcher.start(federation.getStartedConfig(id), OptionalLong::empty));
+    WATCHERS.put(id, RosterWatcher.start(federation.getStartedConfig(id)));
   }
 
   private static List<String> listIds(Predicate<Member> filter) {

@@ -1,5 +1,8 @@
 package org.nareva.cli.federation;
 
+import org.nareva.protocol.v1.RosterCertificate;
+import org.nareva.config.Member;
+import org.nareva.config.CertifiedRoster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nareva.cli.CommandResult.runCommand;
 
@@ -97,11 +100,16 @@ final class Consortium {
   }
 
   Path requestServer(String id, Object... options) {
+    return createRequest(id, "--address", allocateServerAddress(), List.of(options));
+  }
+
+  /** Returns the first of three consecutive free ports. */
+  static Address allocateServerAddress() {
     while (true) {
       Address first = FreePorts.allocateAddress();
       FreePorts.allocateAddress();
       if (FreePorts.allocateAddress().port() == first.port() + 2) {
-        return createRequest(id, "--address", first, List.of(options));
+        return first;
       }
     }
   }
@@ -174,17 +182,17 @@ final class Consortium {
         .toArray();
   }
 
-  /** Publishes a roster that the regions may be unable to store, and returns the last result. */
-  static CommandResult publishWithoutRegions(Path operator, Path roster) throws Exception {
-    // Only the short timeout is retried, as the command would do under a longer one.
-    CommandResult result =
-        InProcessFederation.waitUntil(
-            () -> CommandResult.runCommand("roster", "publish", operator, roster, "--timeout=3"),
-            each -> !each.out().isEmpty() || !each.err().contains("got no answer within"));
-    assertThat(result.out()).as("%s", result).contains("Published roster");
-    assertThat(result.status())
-        .as("%s", result)
-        .isEqualTo(result.err().contains("too few regions") ? 1 : 0);
-    return result;
+  /** Signs a roster's certificate with the keys in {@code directory}, and records no vote. */
+  static CertifiedRoster certifyRoster(FederationDirectory directory, Roster roster) {
+    RosterCertificate.Builder certificate = RosterCertificate.newBuilder();
+    for (Member holder : roster.getKeyHolders()) {
+      directory
+          .loadNode(holder.id())
+          .findIdentity(holder)
+          .ifPresent(
+              keys ->
+                  certificate.putSignatures(holder.id(), CertifiedRoster.signVote(roster, keys)));
+    }
+    return new CertifiedRoster(roster, certificate.build());
   }
 }

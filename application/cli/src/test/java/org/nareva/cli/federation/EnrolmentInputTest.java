@@ -149,7 +149,9 @@ class EnrolmentInputTest {
             runCommand("enrol", "install", node, consortium.signRoster("--revoke", "north-site-3"))
                 .err())
         .contains("not those that the roster lists");
-    Consortium.runSuccessfully("enrol", "install", node, consortium.signRoster());
+    NodeConfig config = NodeConfig.load(node);
+    Roster second = config.readRoster(consortium.signRoster());
+    config.getRosters().activateRoster(Consortium.certifyRoster(consortium.directory, second), DurableFiles::write);
     assertThat(runCommand("enrol", "install", node, consortium.rosterFile).err())
         .contains("version 1 is not above version 2");
   }
@@ -160,8 +162,8 @@ class EnrolmentInputTest {
     ByteString first = config.getRoster().toBytes();
     ByteString second = ByteString.copyFrom(Files.readAllBytes(consortium.signRoster()));
 
-    assertThat(config.adoptRoster(second, DurableFiles::write)).isTrue();
-    assertThat(config.adoptRoster(first, DurableFiles::write)).isFalse();
+    assertThat(config.getRosters().activateCommitted(second, DurableFiles::write)).isTrue();
+    assertThat(config.getRosters().activateCommitted(first, DurableFiles::write)).isFalse();
     assertThat(consortium.directory.loadNode("north-site-4").getRoster().getVersion()).isEqualTo(2);
     Files.writeString(config.getDataDirectory().resolve("roster"), "damaged");
     assertThat(consortium.directory.loadNode("north-site-4").getRoster().getVersion()).isEqualTo(1);
@@ -205,29 +207,6 @@ class EnrolmentInputTest {
     assertThat(node).doesNotExist();
   }
 
-  @Test
-  void runningReplicaAdoptsAnInstalledRosterOnlyAfterItsRound() throws Exception {
-    NodeConfig config = consortium.directory.loadNode("national-2");
-    Consortium.runSuccessfully(
-        "enrol", "install", consortium.getNode("national-2"), consortium.signRoster());
-    var versions = new LinkedBlockingQueue<Long>();
-    var checkCount = new AtomicInteger();
-    Supplier<OptionalLong> roundInProgress =
-        () -> {
-          versions.add(config.getRoster().getVersion());
-          return checkCount.incrementAndGet() == 1 ? OptionalLong.of(7) : OptionalLong.empty();
-        };
-    try (var _ = RosterWatcher.start(config, roundInProgress)) {
-      assertTimeoutPreemptively(
-          InProcessFederation.TIMEOUT,
-          () -> {
-            while (config.getRoster().getVersion() == 1) {
-              Thread.sleep(50);
-            }
-          });
-    }
-    assertThat(versions).containsExactly(1L, 1L);
-  }
 
   @Test
   void oneRosterMovesAndRenewsASite() throws IOException {

@@ -1,5 +1,6 @@
 package org.nareva.cli.federation;
 
+import org.nareva.protocol.v1.CertifiedRosterFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
@@ -316,7 +317,7 @@ class EnrolmentTest {
       assertThatThrownBy(
               () ->
                   client.control(
-                      ControlRequest.newBuilder().setPublishRoster(foreign).build(), TIMEOUT))
+                      ControlRequest.newBuilder().setPublishRoster(CertifiedRosterFile.newBuilder().setContent(foreign).build().toByteString()).build(), TIMEOUT))
           .hasMessageContaining("not signed by root_public_key");
     }
   }

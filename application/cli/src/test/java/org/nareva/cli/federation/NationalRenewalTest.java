@@ -62,7 +62,7 @@ class NationalRenewalTest {
     federation.startNode(NATIONAL_ID);
 
     NodeConfig config = federation.getStartedConfig(NATIONAL_ID);
-    try (var _ = RosterWatcher.start(config, OptionalLong::empty)) {
+    try (var _ = RosterWatcher.start(config)) {
       waitUntil(() -> federation.getAggregator(NATIONAL_ID).getStatus().getLatestVersion() == 1);
     }
     assertThat(config.getRoster().getVersion()).isEqualTo(2);

@@ -137,7 +137,7 @@ class NationalRestoreTest {
     federation.stopNode("region-2-replica-0");
     publishModel(1);
     publishRoster("--remove", "region-2-site-8");
-    requireStoredRoster();
+    runSuccessfully("roster", "publish", federation.directory.path(), rosterFile, "--timeout=120");
     publishModel(2);
     List<Version> served = readChain();
     awaitCopies(served, "region-0", "region-1");
@@ -402,22 +402,13 @@ class NationalRestoreTest {
     publishRoster("--replace", request);
     try (var _ = startRosterWatcher(regionalReplicaId)) {
       waitUntil(() -> federation.getStartedConfig(regionalReplicaId).getRoster().getVersion() == 2);
-      requireStoredRoster();
     }
   }
 
   private RosterWatcher startRosterWatcher(String id) {
-    return RosterWatcher.start(federation.getStartedConfig(id), OptionalLong::empty);
+    return RosterWatcher.start(federation.getStartedConfig(id));
   }
 
-  private void requireStoredRoster() {
-    runSuccessfully(
-        "roster",
-        "publish",
-        federation.directory.path(),
-        directory.resolve("roster-2"),
-        "--timeout=120");
-  }
 
   private void publishRoster(Object... changes) throws Exception {
     Path rosterFile = directory.resolve("roster-2");
@@ -426,7 +417,7 @@ class NationalRestoreTest {
         List.of("--root-key", federation.directory.getRootKeyFile()),
         List.of("--from", federation.directory.getRosterFile()),
         List.of(changes));
-    Consortium.publishWithoutRegions(federation.directory.path(), rosterFile);
+    runSuccessfully("roster", "publish", federation.directory.path(), rosterFile, "--timeout=120");
   }
 
   private static <Q, R> R callRegion(

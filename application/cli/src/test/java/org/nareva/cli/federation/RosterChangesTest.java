@@ -1,5 +1,12 @@
 package org.nareva.cli.federation;
 
+import org.nareva.protocol.v1.CertifiedRosterFile;
+import org.nareva.protocol.v1.RostersGrpc;
+import org.nareva.protocol.v1.RosterSet;
+import org.nareva.config.CertifiedRoster;
+import org.nareva.config.Roster;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
@@ -21,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.copies.RegionClients;
 import org.nareva.client.RegionClient;
-import org.nareva.client.RosterRecovery;
+import org.nareva.client.RosterExchange;
 import org.nareva.config.EnrolmentRequest;
 import org.nareva.config.FederationDirectory;
 import org.nareva.config.FederationFile;
@@ -40,8 +47,6 @@ import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.KeyHolderGrpc;
 import org.nareva.protocol.v1.KeyHolderStatusRequest;
 import org.nareva.protocol.v1.ReplicaStatus;
-import org.nareva.protocol.v1.RosterFile;
-import org.nareva.protocol.v1.RosterRequest;
 import org.nareva.protocol.v1.SpendRecord;
 import org.nareva.protocol.v1.SpendRequest;
 import org.nareva.protocol.v1.StatusRequest;
@@ -64,23 +69,10 @@ class RosterChangesTest {
   private FederationDirectory directory;
   private RootKey root;
 
-  /** A leader that answers {@code GetRoster} with {@code roster}. */
   private static final class FakeLeader extends AggregatorGrpc.AggregatorImplBase {
-    private final RosterFile roster;
-
-    FakeLeader(RosterFile roster) {
-      this.roster = roster;
-    }
-
     @Override
     public void getStatus(StatusRequest request, StreamObserver<ReplicaStatus> response) {
       response.onNext(ReplicaStatus.newBuilder().setLeader(true).build());
-      response.onCompleted();
-    }
-
-    @Override
-    public void getRoster(RosterRequest request, StreamObserver<RosterFile> response) {
-      response.onNext(roster);
       response.onCompleted();
     }
 
@@ -107,6 +99,7 @@ class RosterChangesTest {
     root = successor;
     NodeConfig national = renewKeys(NATIONAL_ID);
     Files.delete(national.getFile().resolveSibling("tls.key"));
+    national.getRosters().activateRoster(certifyRoster(national.getRoster()), DurableFiles::write);
 
     try (var _ = KeyHolderNode.start(holder, List.of(), _ -> {})) {
       recoverRoster(national, holder);
@@ -127,57 +120,30 @@ class RosterChangesTest {
     try (var _ = KeyHolderNode.start(holder, List.of(), _ -> {})) {
       assertHandshakeRefused(foreign, foreign.getIdentity(), holder);
       assertHandshakeRefused(national, Identity.generate(NATIONAL_ID), holder);
-      holder.adoptRoster(revocation, DurableFiles::write);
+      holder.getRosters().activateCommitted(revocation, DurableFiles::write);
       assertHandshakeRefused(national, national.getIdentity(), holder);
     }
   }
 
   @Test
-  void serverWithoutAReplicaKeyCannotDeliverAnUnpublishedRoster() throws Exception {
+  void serverWithoutAReplicaKeyCannotActivateARoster() throws Exception {
     NodeConfig site = directory.loadNode(SITE_ID);
     NodeConfig replica = directory.loadNode(REPLICA_ID);
-    ByteString roster = signRoster(_ -> {});
+    CertifiedRosterFile file = certifyRoster(site.verifyRoster(signRoster(_ -> {}))).toMessage();
     NodeConfig unlisted = renewKeys(REPLICA_ID);
 
-    try (var _ = startLeader(unlisted, roster)) {
+    try (var _ = startLeader(unlisted, file)) {
       recoverRoster(site, replica);
     }
     assertThat(site.getRoster().getVersion()).isOne();
 
-    try (var _ = startLeader(replica, roster)) {
+    try (var _ = startLeader(replica, file)) {
       recoverRoster(site, replica);
     }
     assertThat(site.getRoster().getVersion()).isEqualTo(2);
   }
 
-  @Test
-  void replicaInARoundRecoversOnlyTheRosterOfANationalMajority() throws Exception {
-    NodeConfig replica = directory.loadNode(REPLICA_ID);
-    replica.setRosterDeferral(() -> true);
-    NodeConfig national = renewKeys(NATIONAL_ID);
 
-    try (var _ = startLeader(national, national.getRoster().toBytes())) {
-      recoverRoster(replica, national);
-      assertThat(replica.getRoster().getVersion()).isOne();
-
-      replica.getPeers().recordAuthenticationFailure("national-1");
-      recoverRoster(replica, national);
-      assertThat(replica.getRoster().getVersion()).isEqualTo(2);
-    }
-  }
-
-  @Test
-  void replicaInARoundRecoversTheUrgentRosterOfOneNationalReplica() throws Exception {
-    NodeConfig replica = directory.loadNode(REPLICA_ID);
-    replica.setRosterDeferral(() -> true);
-    NodeConfig national = renewKeys(NATIONAL_ID);
-    var file = RosterFile.newBuilder().setContent(national.getRoster().toBytes()).setIsUrgent(true);
-
-    try (var _ = startLeader(national, file.build())) {
-      recoverRoster(replica, national);
-    }
-    assertThat(replica.getRoster().getVersion()).isEqualTo(2);
-  }
 
   @Test
   void runningNodesReachARegionThatIsRecreatedWithOtherReplicaIds() throws Exception {
@@ -188,30 +154,36 @@ class RosterChangesTest {
 
     try (var siteClient = new RegionClient(site);
         var nationalClients = new RegionClients(national);
-        var _ = startLeader(replica, ByteString.EMPTY)) {
+        var _ = startLeader(replica, CertifiedRosterFile.getDefaultInstance())) {
       var _ = nationalClients.getClient("region-0");
       ByteString roster = recreateRegion(replica.getSelf());
-      site.adoptRoster(roster, DurableFiles::write);
-      national.adoptRoster(roster, DurableFiles::write);
+      site.getRosters().activateCommitted(roster, DurableFiles::write);
+      national.getRosters().activateCommitted(roster, DurableFiles::write);
 
       assertThat(nationalClients.getClient("region-0").reachesLeader(TIMEOUT)).isTrue();
       assertThat(siteClient.getSpend()).isEqualTo(SpendRecord.getDefaultInstance());
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a roster has no proof of its publication",
-      withExceptions = MultipleFailuresError.class)
-  void replicaCannotDeliverAnUnpublishedRoster() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void replicaCannotDeliverAnUnpublishedRoster(int signatureCount) throws Exception {
     NodeConfig site = directory.loadNode(SITE_ID);
     NodeConfig replica = directory.loadNode(REPLICA_ID);
+    var file = certifyRoster(site.verifyRoster(signRoster(_ -> {}))).toMessage().toBuilder();
+    for (int index = signatureCount; index < Roster.KEY_HOLDER_COUNT; index++) {
+      file.getCertificateBuilder().removeSignatures("keyholder-" + index);
+    }
 
-    try (var _ = startLeader(replica, signRoster(_ -> {}))) {
+    try (var _ = startLeader(replica, file.build())) {
       recoverRoster(site, replica);
     }
 
-    assertSoftly(softly -> softly.assertThat(site.getRoster().getVersion()).isOne());
+    assertThat(site.getRoster().getVersion()).isOne();
+  }
+
+  private CertifiedRoster certifyRoster(Roster roster) {
+    return Consortium.certifyRoster(directory, roster);
   }
 
   private ByteString recreateRegion(Member replica) throws IOException {
@@ -240,26 +212,32 @@ class RosterChangesTest {
     return draft.signRoster(directory.getRosterFile()).toBytes();
   }
 
-  private static RpcServer startLeader(NodeConfig config, ByteString roster) throws IOException {
-    return startLeader(config, RosterFile.newBuilder().setContent(roster).build());
-  }
 
-  private static RpcServer startLeader(NodeConfig config, RosterFile roster) throws IOException {
-    return RpcServer.start(config, List.of(new FakeLeader(roster)), List.of());
+  private static RpcServer startLeader(NodeConfig config, CertifiedRosterFile active)
+      throws IOException {
+    var rosters =
+        new RostersGrpc.RostersImplBase() {
+          @Override
+          public void exchangeRosters(RosterSet request, StreamObserver<RosterSet> response) {
+            response.onNext(RosterSet.newBuilder().setActive(active).build());
+            response.onCompleted();
+          }
+        };
+    return RpcServer.start(config, List.of(new FakeLeader(), rosters), List.of());
   }
 
   private static void recoverRoster(NodeConfig client, NodeConfig server)
       throws InterruptedException {
     client.getPeers().recordAuthenticationFailure(server.getSelf().id());
-    new RosterRecovery(client, TIMEOUT).exchangeRosters();
+    new RosterExchange(client, TIMEOUT).exchangeAfterFailures();
   }
 
   private static void assertHandshakeRefused(
       NodeConfig client, Identity identity, NodeConfig holder) {
-    ManagedChannel channel = RosterChannels.openToKeyHolder(client, holder.getSelf(), identity);
+    ManagedChannel channel = RosterChannels.openChannel(client, holder.getSelf(), identity, client.getRoster(), _ -> {});
     try {
-      var stub = KeyHolderGrpc.newBlockingStub(channel);
-      assertThatThrownBy(() -> stub.getStatus(KeyHolderStatusRequest.getDefaultInstance()))
+      var stub = RostersGrpc.newBlockingStub(channel);
+      assertThatThrownBy(() -> stub.exchangeRosters(RosterSet.getDefaultInstance()))
           .hasMessageStartingWith("UNAVAILABLE");
     } finally {
       channel.shutdownNow();

@@ -60,8 +60,10 @@ class RosterProceduresTest {
   void restartedNodeKeepsRefusingARotatedRootKey() throws IOException {
     Path newKey = consortium.createPath();
     runSuccessfully("roster", "keygen", newKey);
-    byte[] rotated = Files.readAllBytes(consortium.signRoster("--new-root-key", newKey));
-    NodeConfig.load(node).adoptRoster(ByteString.copyFrom(rotated), DurableFiles::write);
+    // Format 4 stored the plain roster file.
+    Files.copy(
+        consortium.signRoster("--new-root-key", newKey),
+        Files.createDirectories(node.resolve("data")).resolve("roster"));
 
     consortium.rosterFile = consortium.signRoster();
     Files.copy(
@@ -71,8 +73,8 @@ class RosterProceduresTest {
   }
 
   @Test
-  void descendantsOfADiscardedDraftCannotUndoARevocation() {
-    runSuccessfully("enrol", "install", node, consortium.signRoster("--revoke", SITE_ID));
+  void descendantsOfADiscardedDraftCannotUndoARevocation() throws IOException {
+    activateRoster(consortium.signRoster("--revoke", SITE_ID));
     consortium.rosterFile = consortium.signRoster();
 
     for (int version = 3; version <= 4; version++) {
@@ -84,21 +86,32 @@ class RosterProceduresTest {
   }
 
   @Test
-  void nodeWithADiscardedDraftInstallsAgainAfterAdoptingAPublishedRoster() throws IOException {
+  void nodeThatHasNeverRunReplacesADiscardedDraft() {
     runSuccessfully("enrol", "install", node, consortium.signRoster());
     consortium.rosterFile = consortium.signRoster("--revoke", SITE_ID);
-    consortium.rosterFile = consortium.signRoster();
-    assertRefused(
-        runCommand("enrol", "install", node, consortium.rosterFile),
-        "If this node's roster is the discarded draft, start the node");
-
-    ByteString published = ByteString.copyFrom(Files.readAllBytes(consortium.rosterFile));
-    NodeConfig.load(node)
-        .adoptRoster(published, consortium.readRoster().getHash(), DurableFiles::write);
 
     runSuccessfully("enrol", "install", node, consortium.rosterFile);
-    runSuccessfully("enrol", "install", node, consortium.signRoster());
-    assertThat(NodeConfig.load(node).getRoster().getVersion()).isEqualTo(4);
+
+    assertThat(NodeConfig.load(node).getRoster().getHash())
+        .isEqualTo(consortium.readRoster().getHash());
+  }
+
+  @Test
+  void revokedKeysCannotBeListedAgain() {
+    consortium.rosterFile = consortium.signRoster("--revoke", SITE_ID);
+    Path oldRequest = consortium.getNode(SITE_ID).resolve(SITE_ID + ".request");
+
+    assertRefused(
+        consortium.trySign(consortium.createPath(), "--replace", oldRequest),
+        "the keys of " + SITE_ID + " are revoked");
+  }
+
+  @Test
+  void fiveKeyHoldersMustRemainToCertifyARoster() {
+    assertRefused(
+        consortium.trySign(
+            consortium.createPath(), "--revoke", "keyholder-0", "keyholder-1", "keyholder-2"),
+        "more than 2 key holders would be revoked");
   }
 
   @Test
@@ -167,6 +180,15 @@ class RosterProceduresTest {
     assertThat(runCommand("status", operator).out())
         .contains("revokes the keys of 1 node: " + SITE_ID)
         .containsPattern(SITE_ID + " +\\S+ +revoked");
+  }
+
+  private void activateRoster(Path file) throws IOException {
+    NodeConfig config = NodeConfig.load(node);
+    config
+        .getRosters()
+        .activateRoster(
+            Consortium.certifyRoster(consortium.directory, config.readRoster(file)),
+            DurableFiles::write);
   }
 
   private void renewKeys(int expectedNumber) {

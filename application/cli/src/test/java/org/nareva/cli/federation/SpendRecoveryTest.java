@@ -263,7 +263,7 @@ class SpendRecoveryTest {
     federation.startNode(wipedId);
     federation.startNode(reenrolledId);
     resolveDoubts(List.of(reenrolledId), "--accept-max-spend");
-    try (var _ = RosterWatcher.start(federation.getStartedConfig(runningId), OptionalLong::empty)) {
+    try (var _ = RosterWatcher.start(federation.getStartedConfig(runningId))) {
       trainAndPause(movedIds);
     }
 

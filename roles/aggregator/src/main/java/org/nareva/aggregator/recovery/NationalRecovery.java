@@ -28,7 +28,7 @@ import org.nareva.config.Roster;
 import org.nareva.documents.Certificates;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Checkpoint;
-import org.nareva.storage.DurableFiles;
+import org.nareva.protocol.v1.Reason;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,11 +75,6 @@ public final class NationalRecovery {
     Epoch epoch = claimEpoch();
     Checkpoint certified = Certificates.getCheckpoint(epoch.certificate());
     GroupState before = replica.getState();
-    if (certified.getRecordCount() > 0) {
-      Roster roster = holders.fetchRoster(certified);
-      replica.config.recordPublishedRoster(roster);
-      replica.config.adoptRoster(roster.toBytes(), roster.getHash(), DurableFiles::write);
-    }
     awaitRosterCommit();
     if (certified.getRecordCount() == 0) {
       seeding.adoptRegionalRecords();
@@ -136,7 +131,7 @@ public final class NationalRecovery {
       }
     } catch (RefusedException e) {
       replica.recovery.setProgress(e.getRefusal().getDetail());
-      var _ = keyHolders.renewConnections();
+      var _ = keyHolders.exchangeRosters(KeyHolders.KEY_TIMEOUT);
       throw e;
     }
   }
@@ -179,10 +174,13 @@ public final class NationalRecovery {
     }
   }
 
-  /** {@code RosterUpdates} commits the roster that this replica has adopted. */
+  /** Any 5 holders include one with each published roster, which {@code RosterUpdates} commits. */
   private void awaitRosterCommit() throws IOException, InterruptedException {
+    if (keyHolders.exchangeRosters(Duration.ZERO) < Roster.KEY_THRESHOLD) {
+      throw new RefusedException(Reason.BUSY, "too few key holders reported their rosters");
+    }
     replica.applied.viewChanged.raise();
-    long version = replica.getRoster().getVersion();
+    long version = replica.config.getRosters().getState().published().roster().getVersion();
     if (!replica.applied.stateChanged.waitUntil(
         () -> Rosters.getLast(replica.getState()).getVersion() >= version, ROSTER_TIMEOUT)) {
       throw new IOException("roster " + version + " is not committed yet");

@@ -287,7 +287,8 @@ public final class NationalRole implements TierRole {
     Roster roster = replica.getRoster();
     Round round = timed.state().getRound();
     if (Rounds.isInProgress(round) && roster.getVersion() > round.getRosterVersion()) {
-      String detail = "roster " + roster.getVersion() + " was installed during the round";
+      String detail =
+          "roster " + roster.getVersion() + " is an emergency, and took effect during the round";
       return Set.of(
           new Action.Propose(
               Commands.createRefusal(round.getNumber(), Reason.INVALID_SPEC, detail)));
@@ -395,7 +396,7 @@ public final class NationalRole implements TierRole {
 
   @Override
   public void exchangeRosters(Duration timeout) throws InterruptedException {
-    keyHolders.updateRosters();
+    var _ = keyHolders.exchangeRosters(KeyHolders.KEY_TIMEOUT);
   }
 
   @Override

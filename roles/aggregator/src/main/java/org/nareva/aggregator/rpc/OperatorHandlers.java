@@ -11,19 +11,14 @@ import org.nareva.aggregator.state.CheckpointPolicy;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.versions.ModelPublisher;
-import org.nareva.config.Member;
-import org.nareva.config.Role;
-import org.nareva.config.Roster;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ControlReply;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.PublishChunk;
 import org.nareva.protocol.v1.PublishReply;
-import org.nareva.protocol.v1.RosterFile;
-import org.nareva.protocol.v1.RosterRequest;
 import org.nareva.transport.Callers;
 
-/** Answers operators' commands, and requests for the roster. */
+/** Answers operators' commands. */
 public final class OperatorHandlers {
   private static final Duration STORE_TIMEOUT = Duration.ofMillis(500);
 
@@ -39,7 +34,6 @@ public final class OperatorHandlers {
 
   public void bindMethods(MethodBinder binder) {
     binder.bindUnary(AggregatorGrpc.getControlMethod(), this::control);
-    binder.bindUnary(AggregatorGrpc.getGetRosterMethod(), this::getRoster);
   }
 
   public static void bindPublishModel(
@@ -69,22 +63,6 @@ public final class OperatorHandlers {
     GroupState state = replica.getState();
     return replica.applied.stateChanged.waitUntil(
         () -> CheckpointPolicy.areControlsStored(replica.getState(), state), STORE_TIMEOUT);
-  }
-
-  private RosterFile getRoster(RosterRequest request) {
-    // A restored national group may need a region's roster before it can authenticate.
-    Member caller = Callers.getCaller();
-    if (!authorizer.isPeer(caller) && caller.role() != Role.NATIONAL) {
-      authorizer.requireReader();
-    }
-    if (authorizer.isPeer(caller)) {
-      rosters.handleKnownVersion(request.getKnownVersion());
-    }
-    Roster roster = replica.getRoster();
-    return roster.getVersion() > request.getKnownVersion()
-            && (authorizer.isPeer(caller) || rosters.maySendOutsideGroup(roster))
-        ? rosters.createFile(roster)
-        : replica.config.createRosterFile(roster).toBuilder().clearContent().build();
   }
 
   private static StreamObserver<PublishChunk> publishModel(

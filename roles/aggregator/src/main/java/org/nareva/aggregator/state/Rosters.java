@@ -1,6 +1,5 @@
 package org.nareva.aggregator.state;
 
-import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.List;
 import org.nareva.aggregator.v1.ChildAnswer;
@@ -9,7 +8,6 @@ import org.nareva.aggregator.v1.CommittedRoster;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.config.Member;
 import org.nareva.config.Roster;
-import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;
@@ -39,12 +37,6 @@ public final class Rosters {
         .filter(roster -> roster.getVersion() == state.getRound().getRosterVersion())
         .findFirst()
         .orElse(CommittedRoster.getDefaultInstance());
-  }
-
-  public static boolean isCommitted(GroupState state, Roster roster) {
-    ByteString fileHash = Hashes.compute(roster.toBytes());
-    return state.getRostersList().stream()
-        .anyMatch(committed -> committed.getFile().getHash().equals(fileHash));
   }
 
   public static boolean hasPendingRoster(GroupState state) {
@@ -100,14 +92,6 @@ public final class Rosters {
           Reason.ROUND_NOT_READY, "roster " + last.getVersion() + " was committed first");
     }
     return state.toBuilder().addRosters(roster).build();
-  }
-
-  /** The leader's first or installed roster is the predecessor of the next published one. */
-  public static void requireCommitted(GroupState state, long ownVersion) {
-    if (ownVersion > getLast(state).getVersion()) {
-      throw new RefusedException(
-          Reason.ROUND_NOT_READY, "roster " + ownVersion + " is not committed yet");
-    }
   }
 
   static void requireLast(GroupState state, long version) {

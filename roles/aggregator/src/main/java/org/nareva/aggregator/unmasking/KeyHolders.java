@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,9 +26,11 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.nareva.aggregator.state.ShareVerdict;
-import org.nareva.client.RosterRecovery;
+import org.nareva.client.RosterExchange;
+import org.nareva.config.ConfigException;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
+import org.nareva.config.Role;
 import org.nareva.config.Roster;
 import org.nareva.documents.RoundKeys;
 import org.nareva.documents.RoundSpec;
@@ -39,7 +42,7 @@ import org.nareva.protocol.v1.KeyHolderStatusRequest;
 import org.nareva.protocol.v1.KeyUsageReply;
 import org.nareva.protocol.v1.KeyUsageReport;
 import org.nareva.protocol.v1.Reason;
-import org.nareva.protocol.v1.RosterFile;
+import org.nareva.protocol.v1.RosterSet;
 import org.nareva.protocol.v1.RoundKeyRequest;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.ShareDelivery;
@@ -111,8 +114,11 @@ public final class KeyHolders implements AutoCloseable {
     return ImmutableMap.copyOf(answers);
   }
 
-  /** Sends the roster to each holder that has a lower one, and drops removed holders' channels. */
-  public void updateRosters() throws InterruptedException {
+  /**
+   * Exchanges rosters with the holders, and counts those that answer within {@code linger} of the
+   * fifth. Drops removed holders' channels.
+   */
+  public int exchangeRosters(Duration linger) throws InterruptedException {
     Roster roster = config.getRoster();
     channels.forEach(
         (id, channel) -> {
@@ -120,21 +126,21 @@ public final class KeyHolders implements AutoCloseable {
             channel.shutdownNow();
           }
         });
-    if (roster.getVersion() == 1 || !config.maySendToKeyHolders(roster)) {
-      return;
-    }
     List<Member> holders = roster.getKeyHolders();
-    KeyHolderStatusRequest request = KeyHolderStatusRequest.getDefaultInstance();
-    callAll(
-        holders.size(),
-        KEY_TIMEOUT,
-        index -> {
-          Member holder = holders.get(index);
-          KeyHolderStatus status = call(holder, KEY_TIMEOUT, stub -> stub.getStatus(request));
-          return status.getRosterVersion() < roster.getVersion()
-              ? sendRoster(holder, roster)
-              : status;
-        });
+    return callAll(holders.size(), linger, index -> exchangeRosters(holders.get(index))).size();
+  }
+
+  /** Also reaches a holder that refuses this node, or is refused, until both have one roster. */
+  private RosterSet exchangeRosters(Member holder) {
+    var exchange = new RosterExchange(config, KEY_TIMEOUT);
+    try {
+      return call(
+          holder,
+          KEY_TIMEOUT,
+          stub -> exchange.exchangeOnChannel(stub.getChannel(), Role.KEY_HOLDER));
+    } catch (RefusedException | ConfigException | UncheckedIOException _) {
+      return exchange.exchangeWithServer(holder);
+    }
   }
 
   /** Sends {@code report} to every holder, and returns the replies by holder id. */
@@ -179,14 +185,6 @@ public final class KeyHolders implements AutoCloseable {
                         .keySet()));
   }
 
-  /**
-   * Sends this node's roster to each holder that refuses its renewed keys, and counts those that
-   * answer.
-   */
-  public int renewConnections() throws InterruptedException {
-    return fetchStatuses(this::fetchStatusAfterRenewal, STATUS_LINGER).size();
-  }
-
   private List<KeyHolderStatus> fetchStatuses(
       Function<Member, KeyHolderStatus> fetch, Duration linger) throws InterruptedException {
     List<Member> holders = config.getRoster().getKeyHolders();
@@ -195,27 +193,6 @@ public final class KeyHolders implements AutoCloseable {
 
   private KeyHolderStatus fetchStatus(Member holder, Duration timeout) {
     return call(holder, timeout, KeyHolders::requestStatus);
-  }
-
-  /**
-   * Also reaches a holder that refuses this node, or is refused, until it has this node's roster.
-   */
-  private KeyHolderStatus fetchStatusAfterRenewal(Member holder) {
-    try {
-      return fetchStatus(holder, KEY_TIMEOUT);
-    } catch (RefusedException e) {
-      if (config.getRoster().getVersion() == 1
-          || !new RosterRecovery(config, KEY_TIMEOUT).updateKeyHolder(holder)) {
-        throw e;
-      }
-    }
-    // The shared channel fails each call until its next connection attempt.
-    ManagedChannel channel = Channels.open(config, holder);
-    try {
-      return callOnChannel(channel, KEY_TIMEOUT, KeyHolders::requestStatus);
-    } finally {
-      channel.shutdownNow();
-    }
   }
 
   private static KeyHolderStatus requestStatus(KeyHolderGrpc.KeyHolderBlockingStub stub) {
@@ -229,14 +206,9 @@ public final class KeyHolders implements AutoCloseable {
       if (e.getReason() != Reason.ROUND_NOT_READY) {
         throw e;
       }
-      sendRoster(holder, roster);
+      var _ = exchangeRosters(holder);
       return call(holder, KEY_TIMEOUT, stub -> stub.getRoundKey(request));
     }
-  }
-
-  private KeyHolderStatus sendRoster(Member holder, Roster roster) {
-    RosterFile file = config.createRosterFile(roster);
-    return call(holder, CALL_TIMEOUT, stub -> stub.setRoster(file));
   }
 
   /**
