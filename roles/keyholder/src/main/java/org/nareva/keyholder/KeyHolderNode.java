@@ -17,6 +17,7 @@ import org.nareva.keyholder.checkpoint.CheckpointSection;
 import org.nareva.keyholder.checkpoint.CheckpointService;
 import org.nareva.keyholder.checkpoint.HolderCheckpoint;
 import org.nareva.keyholder.checkpoint.RosterVotes;
+import org.nareva.keyholder.checkpoint.WatermarkSection;
 import org.nareva.storage.DurableFiles;
 import org.nareva.transport.RosterService;
 import org.nareva.transport.RpcServer;
@@ -46,7 +47,7 @@ public final class KeyHolderNode implements AutoCloseable {
     }
     var state = new KeyHolderState(config::getMembership, new SecureRandom());
     Path marker = FirstStartMarker.getFile(config.getFile());
-    List<CheckpointSection> sections = List.of(new RosterVotes());
+    List<CheckpointSection> sections = List.of(new WatermarkSection(), new RosterVotes());
     var checkpoint =
         new HolderCheckpoint(
             new CheckpointFile(config.getDataDirectory()),
@@ -59,6 +60,7 @@ public final class KeyHolderNode implements AutoCloseable {
         List.of(
             service,
             new RosterService(config.getRosters(), DurableFiles::write, () -> {}),
+            WatermarkSection.createService(checkpoint),
             new CheckpointService(checkpoint, () -> FirstStartMarker.deleteMarker(marker)));
     return new KeyHolderNode(
         RpcServer.start(config, services, interceptors), service.drain, checkpoint);

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
@@ -73,10 +72,6 @@ public final class SiteFixture implements AutoCloseable {
 
   SiteNode getNode() {
     return node;
-  }
-
-  OptionalLong findPayableRound() {
-    return node.findPayableRound();
   }
 
   void stopSite() {

@@ -291,7 +291,8 @@ class SpendDoubtTest {
             RootKey.load(site.federation.nodes.getRootKeyFile()),
             config.getRoster(),
             EnrolmentRequest.read(request).member());
-    assertThat(config.getRosters().activateCommitted(renewed.toBytes(), DurableFiles::write)).isTrue();
+    assertThat(config.getRosters().activateCommitted(renewed.toBytes(), DurableFiles::write))
+        .isTrue();
     deleteFiles("{ledger.db*,spend.hwm}");
 
     site.startSite();

@@ -74,7 +74,6 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ControlReply;
 import org.nareva.protocol.v1.ControlRequest;
-import org.nareva.protocol.v1.KeyHolderGrpc;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.ReplicaStatus;
@@ -558,7 +557,9 @@ class RpcServerTest {
     do {
       lifetime = lifetime.multipliedBy(2);
       assertThat(lifetime).isLessThan(Duration.ofMinutes(2));
-      serverConfig.getRosters().activateCommitted(signRenewal(id, Instant.now().plus(lifetime)), Files::write);
+      serverConfig
+          .getRosters()
+          .activateCommitted(signRenewal(id, Instant.now().plus(lifetime)), Files::write);
       Identity site = federation.loadNode(SITE_ID).getIdentity();
       channel = id.equals(SITE_ID) ? openCustomChannel(createClientTls(site)) : openSiteChannel();
     } while (findCallFailure(channel) != null);
@@ -579,7 +580,9 @@ class RpcServerTest {
     // On a loaded machine, a certificate can expire before the stream opens.
     do {
       lifetime = lifetime.multipliedBy(2);
-      serverConfig.getRosters().activateCommitted(signRenewal(SITE_ID, Instant.now().plus(lifetime)), Files::write);
+      serverConfig
+          .getRosters()
+          .activateCommitted(signRenewal(SITE_ID, Instant.now().plus(lifetime)), Files::write);
       channel = openCustomChannel(createClientTls(federation.loadNode(SITE_ID).getIdentity()));
       stream = AggregatorGrpc.newBlockingV2Stub(channel).upload();
     } while (findCallFailure(channel) != null);
@@ -607,7 +610,8 @@ class RpcServerTest {
     draft.revokeMember(revokedId);
 
     (revokedId.equals(SITE_ID) ? serverConfig : siteConfig)
-        .getRosters().activateCommitted(draft.signRoster(directory.resolve("roster-2")).toBytes(), Files::write);
+        .getRosters()
+        .activateCommitted(draft.signRoster(directory.resolve("roster-2")).toBytes(), Files::write);
 
     assertThat(Status.fromThrowable(uploadCancellation.get(20, TimeUnit.SECONDS)).getCode())
         .isEqualTo(Status.Code.CANCELLED);
@@ -625,7 +629,8 @@ class RpcServerTest {
     assertThat(
             findCallFailure(
                 registerChannel(
-                    RosterChannels.openChannel(site, replica, site.getIdentity(), site.getRoster(), _ -> {}))))
+                    RosterChannels.openChannel(
+                        site, replica, site.getIdentity(), site.getRoster(), _ -> {}))))
         .hasMessageContaining("does not permit");
   }
 }

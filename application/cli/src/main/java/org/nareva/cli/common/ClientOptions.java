@@ -1,6 +1,5 @@
 package org.nareva.cli.common;
 
-import org.nareva.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +20,7 @@ import org.nareva.config.Roster;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ControlReply;
 import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.storage.DurableFiles;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 

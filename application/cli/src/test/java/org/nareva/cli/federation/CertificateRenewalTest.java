@@ -1,7 +1,5 @@
 package org.nareva.cli.federation;
 
-import org.nareva.storage.DurableFiles;
-import org.nareva.config.CertifiedRoster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.nareva.cli.CommandResult.runCommand;
@@ -18,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -26,13 +23,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.cli.CommandResult;
 import org.nareva.client.RosterWatcher;
+import org.nareva.config.CertifiedRoster;
 import org.nareva.config.EnrolmentRequest;
 import org.nareva.config.Member;
-import org.nareva.config.NodeConfig;
 import org.nareva.config.NodeDirectory;
 import org.nareva.config.Role;
 import org.nareva.config.RootKey;
 import org.nareva.config.RosterDraft;
+import org.nareva.storage.DurableFiles;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -86,7 +84,6 @@ class CertificateRenewalTest {
 
     consortium.publishRoster("--replace", renewKeys(listIds(_ -> true), computeExpiry(31)));
     long version = consortium.readRoster().getVersion();
-    awaitConfigs(config -> config.getRoster().getVersion() == version);
     // The operator has run no command since its certificate was replaced.
     runSuccessfully("model", "get", operator, "--timeout=120", "-o", path.resolve("model"));
     assertThat(awaitTraining().get("expiring_certificates")).isEmpty();
@@ -134,8 +131,7 @@ class CertificateRenewalTest {
   }
 
   @Test
-  void expiredOperatorCallsNoServerDownOrSafeAndIsRenewedByAnEmergencyRoster()
-      throws Exception {
+  void expiredOperatorCallsNoServerDownOrSafeAndIsRenewedByAnEmergencyRoster() throws Exception {
     expireCertificates(List.of("operator"));
 
     JsonNode status = runCommand("status", operator, "--json").parseJson();
@@ -150,7 +146,8 @@ class CertificateRenewalTest {
             runCommand("model", "get", operator, "--timeout=3", "-o", path.resolve("model")).err())
         .contains(message);
 
-    consortium.publishRoster("--emergency", "--replace", renewKeys(List.of("operator"), computeExpiry(100)));
+    consortium.publishRoster(
+        "--emergency", "--replace", renewKeys(List.of("operator"), computeExpiry(100)));
     awaitTraining();
   }
 
@@ -158,7 +155,6 @@ class CertificateRenewalTest {
   void federationWhoseCertificatesHaveAllExpiredIsRenewed() throws Exception {
     List<String> ids = listIds(_ -> true);
     expireCertificates(ids);
-    awaitConfigs(config -> config.getCertificateExpiry().time().equals(PAST_EXPIRY));
 
     consortium.publishRoster("--emergency", "--replace", renewKeys(ids, computeExpiry(100)));
     awaitTraining();
@@ -176,7 +172,8 @@ class CertificateRenewalTest {
   /** Activates the roster on every node, since one with expired keys could not fetch it. */
   private static void expireCertificates(List<String> ids) throws Exception {
     var _ = signExpiredCertificates(ids);
-    CertifiedRoster roster = Consortium.certifyRoster(consortium.directory, consortium.readRoster());
+    CertifiedRoster roster =
+        Consortium.certifyRoster(consortium.directory, consortium.readRoster());
     consortium.directory.loadOperator().getRosters().activateRoster(roster, DurableFiles::write);
     for (String id : WATCHERS.keySet()) {
       federation.getStartedConfig(id).getRosters().activateRoster(roster, DurableFiles::write);
@@ -252,12 +249,6 @@ class CertificateRenewalTest {
         .filter(server -> server.get("state").asString().equals(state))
         .map(server -> server.get("id").asString())
         .toList();
-  }
-
-  private static void awaitConfigs(Predicate<NodeConfig> condition) throws Exception {
-    waitUntil(
-        () -> WATCHERS.keySet().stream().map(federation::getStartedConfig),
-        configs -> configs.allMatch(condition));
   }
 
   private static JsonNode awaitStatus(Predicate<JsonNode> condition) throws Exception {

@@ -1,8 +1,5 @@
 package org.nareva.cli.federation;
 
-import org.nareva.protocol.v1.RosterCertificate;
-import org.nareva.config.Member;
-import org.nareva.config.CertifiedRoster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nareva.cli.CommandResult.runCommand;
 
@@ -14,11 +11,14 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.nareva.cli.CommandResult;
 import org.nareva.config.Address;
+import org.nareva.config.CertifiedRoster;
 import org.nareva.config.FederationDirectory;
 import org.nareva.config.FreePorts;
+import org.nareva.config.Member;
 import org.nareva.config.RootKey;
 import org.nareva.config.Roster;
 import org.nareva.config.RosterFiles;
+import org.nareva.protocol.v1.RosterCertificate;
 
 /** Enrols nodes with the commands that people use, in the layout of {@link FederationDirectory}. */
 final class Consortium {

@@ -2,7 +2,6 @@ package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.nareva.cli.CommandResult.runCommand;
 
 import com.google.protobuf.ByteString;
@@ -16,17 +15,12 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.cli.CommandResult;
-import org.nareva.client.RosterWatcher;
 import org.nareva.config.EnrolmentRequest;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
@@ -151,7 +145,10 @@ class EnrolmentInputTest {
         .contains("not those that the roster lists");
     NodeConfig config = NodeConfig.load(node);
     Roster second = config.readRoster(consortium.signRoster());
-    config.getRosters().activateRoster(Consortium.certifyRoster(consortium.directory, second), DurableFiles::write);
+    config
+        .getRosters()
+        .activateRoster(
+            Consortium.certifyRoster(consortium.directory, second), DurableFiles::write);
     assertThat(runCommand("enrol", "install", node, consortium.rosterFile).err())
         .contains("version 1 is not above version 2");
   }
@@ -206,7 +203,6 @@ class EnrolmentInputTest {
     assertThat(result.err()).contains("\"key_holder\"", "without _");
     assertThat(node).doesNotExist();
   }
-
 
   @Test
   void oneRosterMovesAndRenewsASite() throws IOException {

@@ -1,6 +1,5 @@
 package org.nareva.cli.federation;
 
-import org.nareva.protocol.v1.CertifiedRosterFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
@@ -47,6 +46,7 @@ import org.nareva.config.NodeDirectory;
 import org.nareva.config.Role;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.CertifiedRosterFile;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaStatus;
@@ -317,7 +317,14 @@ class EnrolmentTest {
       assertThatThrownBy(
               () ->
                   client.control(
-                      ControlRequest.newBuilder().setPublishRoster(CertifiedRosterFile.newBuilder().setContent(foreign).build().toByteString()).build(), TIMEOUT))
+                      ControlRequest.newBuilder()
+                          .setPublishRoster(
+                              CertifiedRosterFile.newBuilder()
+                                  .setContent(foreign)
+                                  .build()
+                                  .toByteString())
+                          .build(),
+                      TIMEOUT))
           .hasMessageContaining("not signed by root_public_key");
     }
   }

@@ -160,7 +160,7 @@ final class InProcessFederation implements AutoCloseable {
               AggregatorNode.start(
                   config,
                   new AggregatorOptions(
-                      event -> aggregatorListener.accept(id, event), interceptors, false));
+                      event -> aggregatorListener.accept(id, event), interceptors));
         });
   }
 
@@ -174,6 +174,10 @@ final class InProcessFederation implements AutoCloseable {
 
   KeyHolderNode getKeyHolder(String id) {
     return (KeyHolderNode) nodes.get(id);
+  }
+
+  Version getVersion(long number) throws Exception {
+    return Version.parseFrom(operator.getVersion(OptionalLong.of(number), TIMEOUT));
   }
 
   Version getLatestVersion() throws Exception {

@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -408,7 +407,6 @@ class NationalRestoreTest {
   private RosterWatcher startRosterWatcher(String id) {
     return RosterWatcher.start(federation.getStartedConfig(id));
   }
-
 
   private void publishRoster(Object... changes) throws Exception {
     Path rosterFile = directory.resolve("roster-2");

@@ -1,60 +1,43 @@
 package org.nareva.cli.federation;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.nareva.cli.federation.CommandResult.runCommand;
+import static org.nareva.cli.federation.Consortium.runSuccessfully;
 import static org.nareva.cli.federation.InProcessFederation.TIMEOUT;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
-import com.google.protobuf.ByteString;
+
 import io.grpc.ManagedChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.nareva.aggregator.unmasking.KeyHolders;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.cli.CommandResult;
-import org.nareva.client.GroupClient;
-import org.nareva.client.RosterWatcher;
+import org.nareva.client.RosterPublisher;
 import org.nareva.config.FederationDirectory;
 import org.nareva.config.FederationFile;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
-import org.nareva.config.NodeDirectory;
 import org.nareva.config.Provisioner;
-import org.nareva.config.RootKey;
-import org.nareva.config.RosterDraft;
+import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.config.Settings;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ChildReport;
-import org.nareva.protocol.v1.ControlRequest;
-import org.nareva.protocol.v1.RoundResult;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.storage.DurableFiles;
-import org.nareva.transport.Callers;
 import org.nareva.transport.Channels;
-import org.opentest4j.MultipleFailuresError;
-import static org.nareva.cli.federation.CommandResult.runCommand;
-import static org.nareva.cli.federation.Consortium.runSuccessfully;
-import java.util.ArrayList;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.nareva.client.RosterPublisher;
-import org.nareva.config.Roster;
-import java.io.IOException;
 
 /** Each test starts in a paid round of 9 sites, whose uploads are blocked. */
 @SuppressWarnings("NullAway.Init")
@@ -202,10 +185,13 @@ class RosterActivationTest {
     runSuccessfully(
         List.of("enrol", "request", machine, "--id=national-2", "--role=national"),
         List.of("--address", Consortium.allocateServerAddress()),
-        List.of("--root-public-key", Hashes.toHex(federation.roster.getRootPublicKeys().getLast())));
+        List.of(
+            "--root-public-key", Hashes.toHex(federation.roster.getRootPublicKeys().getLast())));
     Path request = machine.resolve("national-2.request");
     Path ordinary = signRoster(firstRoster, "--replace", request);
-    assertThat(runCommand("roster", "publish", federation.directory.path(), ordinary, "--timeout=3").err())
+    assertThat(
+            runCommand("roster", "publish", federation.directory.path(), ordinary, "--timeout=3")
+                .err())
         .contains("Nothing is published", "--emergency");
 
     Path emergency = signRoster(firstRoster, "--replace", request, "--emergency");
@@ -225,27 +211,27 @@ class RosterActivationTest {
     FederationDirectory directory =
         Provisioner.create(FederationFile.createLocal(settings, List.of(8), 1, 1), path);
     federation = new InProcessFederation(directory);
-      federation.startNodes();
-      assertThat(federation.awaitResult(1).getSiteCount()).isEqualTo(8);
-      federation.stopNode("region-0-replica-0");
-      ManagedChannel channel =
-          Channels.open(
-              directory.loadNode("region-0-replica-0"),
-              federation.roster.findMember("national-0").orElseThrow());
-      try {
-        var call = AggregatorGrpc.newBlockingV2Stub(channel).subscribe();
-        RoundView view = call.read(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-        call.write(ChildReport.getDefaultInstance());
-        while (view.hasModel()) {
-          view = call.read(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-        }
-
-        assertThat(view.getAgeMillis()).isPositive();
-        assertThat(view.toBuilder().clearAgeMillis().build())
-            .isEqualTo(RoundView.newBuilder().setRosterVersion(1).setAgeRound(1).build());
-      } finally {
-        channel.shutdownNow();
+    federation.startNodes();
+    assertThat(federation.awaitResult(1).getSiteCount()).isEqualTo(8);
+    federation.stopNode("region-0-replica-0");
+    ManagedChannel channel =
+        Channels.open(
+            directory.loadNode("region-0-replica-0"),
+            federation.roster.findMember("national-0").orElseThrow());
+    try {
+      var call = AggregatorGrpc.newBlockingV2Stub(channel).subscribe();
+      RoundView view = call.read(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+      call.write(ChildReport.getDefaultInstance());
+      while (view.hasModel()) {
+        view = call.read(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
       }
+
+      assertThat(view.getAgeMillis()).isPositive();
+      assertThat(view.toBuilder().clearAgeMillis().build())
+          .isEqualTo(RoundView.newBuilder().setRosterVersion(1).setAgeRound(1).build());
+    } finally {
+      channel.shutdownNow();
+    }
   }
 
   private void startPaidRound(int replicaCount) throws Exception {

@@ -1,15 +1,7 @@
 package org.nareva.cli.federation;
 
-import org.nareva.protocol.v1.CertifiedRosterFile;
-import org.nareva.protocol.v1.RostersGrpc;
-import org.nareva.protocol.v1.RosterSet;
-import org.nareva.config.CertifiedRoster;
-import org.nareva.config.Roster;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
@@ -25,10 +17,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.aggregator.copies.RegionClients;
 import org.nareva.client.RegionClient;
 import org.nareva.client.RosterExchange;
+import org.nareva.config.CertifiedRoster;
 import org.nareva.config.EnrolmentRequest;
 import org.nareva.config.FederationDirectory;
 import org.nareva.config.FederationFile;
@@ -38,22 +32,23 @@ import org.nareva.config.NodeConfig;
 import org.nareva.config.NodeDirectory;
 import org.nareva.config.Provisioner;
 import org.nareva.config.RootKey;
+import org.nareva.config.Roster;
 import org.nareva.config.RosterDraft;
 import org.nareva.config.Schedule;
 import org.nareva.config.Settings;
 import org.nareva.keyholder.KeyHolderNode;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.v1.AggregatorGrpc;
-import org.nareva.protocol.v1.KeyHolderGrpc;
-import org.nareva.protocol.v1.KeyHolderStatusRequest;
+import org.nareva.protocol.v1.CertifiedRosterFile;
 import org.nareva.protocol.v1.ReplicaStatus;
+import org.nareva.protocol.v1.RosterSet;
+import org.nareva.protocol.v1.RostersGrpc;
 import org.nareva.protocol.v1.SpendRecord;
 import org.nareva.protocol.v1.SpendRequest;
 import org.nareva.protocol.v1.StatusRequest;
 import org.nareva.storage.DurableFiles;
 import org.nareva.transport.RosterChannels;
 import org.nareva.transport.RpcServer;
-import org.opentest4j.MultipleFailuresError;
 
 /** Pairs of nodes, of which one has missed a roster. */
 @SuppressWarnings("NullAway.Init")
@@ -143,8 +138,6 @@ class RosterChangesTest {
     assertThat(site.getRoster().getVersion()).isEqualTo(2);
   }
 
-
-
   @Test
   void runningNodesReachARegionThatIsRecreatedWithOtherReplicaIds() throws Exception {
     NodeConfig replica = directory.loadNode(REPLICA_ID);
@@ -212,7 +205,6 @@ class RosterChangesTest {
     return draft.signRoster(directory.getRosterFile()).toBytes();
   }
 
-
   private static RpcServer startLeader(NodeConfig config, CertifiedRosterFile active)
       throws IOException {
     var rosters =
@@ -234,7 +226,8 @@ class RosterChangesTest {
 
   private static void assertHandshakeRefused(
       NodeConfig client, Identity identity, NodeConfig holder) {
-    ManagedChannel channel = RosterChannels.openChannel(client, holder.getSelf(), identity, client.getRoster(), _ -> {});
+    ManagedChannel channel =
+        RosterChannels.openChannel(client, holder.getSelf(), identity, client.getRoster(), _ -> {});
     try {
       var stub = RostersGrpc.newBlockingStub(channel);
       assertThatThrownBy(() -> stub.exchangeRosters(RosterSet.getDefaultInstance()))

@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.checkpoint.Epoch;
 import org.nareva.aggregator.group.AppliedState;
@@ -32,9 +31,6 @@ public final class RecoveryStatus {
   private final ReplicaGroup group;
   private final AppliedState applied;
   private final Set<String> waivedIds = ConcurrentHashMap.newKeySet();
-
-  /** Set until a recovery has ended the round in progress. */
-  final AtomicBoolean hasLostEntries = new AtomicBoolean();
 
   private volatile @Nullable Claim claim;
   private volatile boolean hasConfirmedTerm;
@@ -78,7 +74,7 @@ public final class RecoveryStatus {
   /** Returns the epoch that this replica has claimed as the leader of the current term. */
   public Optional<Epoch> findEpoch() {
     return Optional.ofNullable(claim)
-        .filter(each -> each.term() == group.getTerm() && !hasLostEntries.get())
+        .filter(each -> each.term() == group.getTerm())
         .map(Claim::epoch);
   }
 
@@ -135,12 +131,6 @@ public final class RecoveryStatus {
     waiverRisk = "";
     detail = DEFAULT_DETAIL;
     applied.stateChanged.raise();
-  }
-
-  /** Reports that the log lacks an entry that others saw, so that the open round is refused. */
-  public void reportLostEntries() {
-    hasLostEntries.set(true);
-    revokeConfirmation();
   }
 
   /** Stops this leader's decisions until it has recovered again. */

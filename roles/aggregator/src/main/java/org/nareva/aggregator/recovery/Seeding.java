@@ -32,6 +32,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.ChainHead;
 import org.nareva.protocol.v1.ChainPage;
 import org.nareva.protocol.v1.ChainPageRequest;
+import org.nareva.protocol.v1.Checkpoint;
 import org.nareva.protocol.v1.CopiesGrpc;
 import org.nareva.protocol.v1.HolderReport;
 import org.nareva.protocol.v1.Reason;
@@ -49,6 +50,9 @@ final class Seeding {
   private final LocalReplica replica;
   private final CheckpointClient holders;
   private final RegionClients regions;
+
+  /** Whether this replica has seeded holders, and not asked the regions since. */
+  private volatile boolean hasSeeded;
 
   Seeding(LocalReplica replica, CheckpointClient holders, RegionClients regions) {
     this.replica = replica;
@@ -69,7 +73,8 @@ final class Seeding {
         reports.stream().anyMatch(HolderReport::getMayReseed)
             || (HolderReports.isUnseeded(reports) && precedesFirstCertificate(reports));
     if (isSeedable) {
-      holders.seedHolders();
+      holders.seedHolders(replica.getState().getRecovery().getEpoch());
+      hasSeeded = true;
     } else if (emptyIds.size() > Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD
         && reports.size() >= Roster.KEY_THRESHOLD) {
       throw new RefusedException(
@@ -96,8 +101,14 @@ final class Seeding {
                 >= Roster.KEY_THRESHOLD);
   }
 
-  /** Adopts the longest chain of the highest generation, if it extends the served records. */
-  void adoptRegionalRecords() throws InterruptedException {
+  /**
+   * After a seeding, adopts the longest chain of the highest generation that extends the served
+   * records.
+   */
+  void adoptRegionalRecords(Checkpoint certified) throws InterruptedException {
+    if (certified.getRecordCount() > 0 && !hasSeeded) {
+      return;
+    }
     GroupState state = replica.getState();
     List<ByteString> served =
         state.getVersionsList().subList(0, (int) ServedVersions.getCount(Tier.NATIONAL, state));
@@ -117,7 +128,8 @@ final class Seeding {
         selected = page;
       }
     }
-    if (selected.getRecordsCount() > 0) {
+    if (served.size() + selected.getRecordsCount()
+        > Math.max(served.size(), certified.getRecordCount())) {
       NationalRecovery.restoreRecords(replica, selected.getRecordsList());
       ChainHead.Builder head =
           ChainHead.newBuilder()
@@ -129,6 +141,7 @@ final class Seeding {
               RecoveryCommand.newBuilder()
                   .setRestoreRecords(RestoreRecords.newBuilder().setHead(head))));
     }
+    hasSeeded = false;
   }
 
   /**

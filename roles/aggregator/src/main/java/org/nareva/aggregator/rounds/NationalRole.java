@@ -54,6 +54,7 @@ import org.nareva.aggregator.versions.ModelPublisher;
 import org.nareva.aggregator.versions.NationalFileSource;
 import org.nareva.aggregator.versions.VersionDeriver;
 import org.nareva.aggregator.versions.VersionWriter;
+import org.nareva.aggregator.watermarks.NationalWatermarks;
 import org.nareva.config.Member;
 import org.nareva.config.Role;
 import org.nareva.config.Roster;
@@ -81,6 +82,7 @@ public final class NationalRole implements TierRole {
   private final NationalVersions versions;
   private final KeyHolders keyHolders;
   private final KeyUsageReporter keyUsage;
+  private final NationalWatermarks watermarks;
   private final VersionWriter versionWriter;
   private final ModelPublisher publisher;
   private final VersionDeriver deriver;
@@ -110,6 +112,8 @@ public final class NationalRole implements TierRole {
   public NationalRole(LocalReplica replica) throws IOException {
     this.replica = replica;
     keyHolders = new KeyHolders(replica.config);
+    watermarks = new NationalWatermarks(replica, keyHolders);
+    replica.group.getWatermarks().setStore(watermarks);
     keyUsage = new KeyUsageReporter(replica, keyHolders);
     keys = new RoundKeyMonitor(replica, keyHolders, this);
     versionWriter = new VersionWriter(replica);
@@ -172,6 +176,11 @@ public final class NationalRole implements TierRole {
   }
 
   @Override
+  public void confirmAcceptance(long round, String childId) throws InterruptedException {
+    NationalWatermarks.awaitStored(replica);
+  }
+
+  @Override
   public void checkShares(Offer offer, ShareBundle shares, RoundSpec spec)
       throws InterruptedException {
     shareRelay.checkShares(offer, shares, spec);
@@ -179,7 +188,7 @@ public final class NationalRole implements TierRole {
 
   @Override
   public List<BindableService> getServices() {
-    return List.of();
+    return List.of(watermarks);
   }
 
   @Override

@@ -35,6 +35,7 @@ import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.WastedRounds;
 import org.nareva.aggregator.versions.RegionalVersions;
+import org.nareva.aggregator.watermarks.RegisterCall;
 import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.client.RoundSubscription;
@@ -54,6 +55,7 @@ import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.SpendRecord;
+import org.nareva.protocol.v1.WatermarkRegistersGrpc;
 import org.nareva.replication.PayloadWriter;
 import org.nareva.storage.BlobId;
 
@@ -64,6 +66,8 @@ public final class RegionalRole implements TierRole {
 
   /** Below the timeout of the site's own call, which waits for the result. */
   private static final Duration SPEND_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final Duration WATERMARK_TIMEOUT = Duration.ofSeconds(5);
 
   /** These attempts take about 10 s, in which a healthy peer takes over the leadership. */
   private static final int OPENING_FAILURE_LIMIT = 10;
@@ -95,9 +99,14 @@ public final class RegionalRole implements TierRole {
     regionId = replica.config.getSelf().group();
     national = new GroupClient(replica.config, Roster.NATIONAL_GROUP, List.of());
     subscription = new RoundSubscription(replica.config, national, () -> {});
+    RegisterCall watermarkStore =
+        request ->
+            national.callLeader(
+                WatermarkRegistersGrpc.getUpdateRegisterMethod(), request, WATERMARK_TIMEOUT);
+    replica.group.getWatermarks().setStore(watermarkStore);
     headers = new HeaderForwarder(batch -> national.recordHeaders(batch, SPEND_TIMEOUT));
     copier = new VersionFileCopier(replica, national, () -> subscription.getView());
-    receipts = new ReceiptForwarder(national);
+    receipts = new ReceiptForwarder(national, replica.group.getWatermarks());
     grants = new GrantHandler(replica, children, () -> subscription, () -> liveness);
     summaries = new SummarySender(replica, national, sum);
     versions = new RegionalVersions(replica, national);

@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ClientCalls;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.nareva.aggregator.state.ShareVerdict;
+import org.nareva.aggregator.state.WatermarkTransitions;
 import org.nareva.client.RosterExchange;
 import org.nareva.config.ConfigException;
 import org.nareva.config.Member;
@@ -47,6 +49,8 @@ import org.nareva.protocol.v1.RoundKeyRequest;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.ShareDelivery;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.WatermarkRegister;
+import org.nareva.protocol.v1.WatermarkRegistersGrpc;
 import org.nareva.transport.Channels;
 import org.nareva.transport.Refusals;
 
@@ -143,6 +147,27 @@ public final class KeyHolders implements AutoCloseable {
     }
   }
 
+  /** Returns the replies, as soon as 5 holders have accepted {@code request} or all have ended. */
+  public List<WatermarkRegister> updateRegisters(WatermarkRegister request)
+      throws InterruptedException {
+    List<Member> holders = config.getRoster().getKeyHolders();
+    return callAll(
+        holders.size(),
+        replies ->
+            WatermarkTransitions.selectGrants(request, replies).size() >= Roster.KEY_THRESHOLD,
+        Duration.ZERO,
+        index ->
+            call(
+                holders.get(index),
+                KEY_TIMEOUT,
+                stub ->
+                    ClientCalls.blockingUnaryCall(
+                        stub.getChannel(),
+                        WatermarkRegistersGrpc.getUpdateRegisterMethod(),
+                        stub.getCallOptions(),
+                        request)));
+  }
+
   /** Sends {@code report} to every holder, and returns the replies by holder id. */
   Map<String, KeyUsageReply> reportKeyUsage(KeyUsageReport report, Set<String> stoppableIds)
       throws InterruptedException {
@@ -162,7 +187,9 @@ public final class KeyHolders implements AutoCloseable {
 
   /** Returns whether 5 holders answer within {@code timeout}. */
   public boolean reachesThreshold(Duration timeout) throws InterruptedException {
-    return fetchStatuses(holder -> fetchStatus(holder, timeout), Duration.ZERO).size()
+    List<Member> holders = config.getRoster().getKeyHolders();
+    return callAll(holders.size(), Duration.ZERO, index -> fetchStatus(holders.get(index), timeout))
+            .size()
         >= Roster.KEY_THRESHOLD;
   }
 
@@ -183,12 +210,6 @@ public final class KeyHolders implements AutoCloseable {
                 List.copyOf(
                     Maps.filterValues(calls, CompletableFuture::isCompletedExceptionally)
                         .keySet()));
-  }
-
-  private List<KeyHolderStatus> fetchStatuses(
-      Function<Member, KeyHolderStatus> fetch, Duration linger) throws InterruptedException {
-    List<Member> holders = config.getRoster().getKeyHolders();
-    return callAll(holders.size(), linger, index -> fetch.apply(holders.get(index)));
   }
 
   private KeyHolderStatus fetchStatus(Member holder, Duration timeout) {
