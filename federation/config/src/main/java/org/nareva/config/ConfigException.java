@@ -16,7 +16,7 @@ public final class ConfigException extends IllegalArgumentException {
   }
 
   @FormatMethod
-  static void require(boolean condition, String format, Object... arguments) {
+  public static void require(boolean condition, String format, Object... arguments) {
     if (!condition) {
       throw new ConfigException(String.format(Locale.ROOT, format, arguments));
     }

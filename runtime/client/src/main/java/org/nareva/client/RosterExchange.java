@@ -200,9 +200,10 @@ public record RosterExchange(NodeConfig config, Duration timeout) {
                     Stream.of(
                         entry.certificateHash(), entry.keyMetadata().renewedCertificateHash()))
             .toList();
-    if (!listed.containsAll(hashes)) {
-      throw new ConfigException("no roster lists the certificate at the address of " + server.id());
-    }
+    ConfigException.require(
+        listed.containsAll(hashes),
+        "no roster lists the certificate at the address of %s",
+        server.id());
   }
 
   /** Starts with the keys in use. */

@@ -14,9 +14,9 @@ import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.config.Roster;
-import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.Phase;
-import org.nareva.protocol.v1.RosterRequest;
+import org.nareva.protocol.v1.RosterSet;
+import org.nareva.protocol.v1.RostersGrpc;
 import org.nareva.replication.Futures;
 import org.nareva.replication.HealthProbes;
 
@@ -112,13 +112,14 @@ final class LeaderSteps implements StepTrials.Performer, AutoCloseable {
   }
 
   private boolean reachesSigners() throws InterruptedException {
-    var request =
-        RosterRequest.newBuilder().setKnownVersion(replica.getRoster().getVersion()).build();
+    RosterSet request = replica.config.getRosters().getState().getVersions();
     return Futures.awaitSuccesses(
         signers,
         (signers.size() + 1) / 2,
         channel ->
-            AggregatorGrpc.newBlockingStub(channel).withDeadlineAfter(TIMEOUT).getRoster(request));
+            RostersGrpc.newBlockingStub(channel)
+                .withDeadlineAfter(TIMEOUT)
+                .exchangeRosters(request));
   }
 
   @Override
