@@ -136,7 +136,12 @@ class NationalRestoreTest {
     federation.stopNode("region-2-replica-0");
     publishModel(1);
     publishRoster("--remove", "region-2-site-8");
-    runSuccessfully("roster", "publish", federation.directory.path(), rosterFile, "--timeout=120");
+    runSuccessfully(
+        "roster",
+        "publish",
+        federation.directory.path(),
+        directory.resolve("roster-2"),
+        "--timeout=120");
     publishModel(2);
     List<Version> served = readChain();
     awaitCopies(served, "region-0", "region-1");

@@ -2,7 +2,7 @@ package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.nareva.cli.federation.CommandResult.runCommand;
+import static org.nareva.cli.CommandResult.runCommand;
 import static org.nareva.cli.federation.Consortium.runSuccessfully;
 import static org.nareva.cli.federation.InProcessFederation.TIMEOUT;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
