@@ -58,16 +58,18 @@ class FakeReplica(ThreadingHTTPServer):
         key_names: Sequence[str],
         root: str = "root",
         former_roots: Sequence[str] = (),
-        former_key_names: Sequence[str] = (),
+        signer_count: int = 5,
     ) -> None:
         rotations = [sign_rotation(*pair) for pair in itertools.pairwise([*former_roots, root])]
         members: list[dict[str, object]] = [
             {"id": name[0], "role": "NATIONAL", "signing_key": get_public_key(name)}
             for name in key_names
         ]
-        for name in former_key_names:
-            member = next(each for each in members if each["id"] == name[0])
-            member["former_signing_keys"] = [get_public_key(name)]
+        holder_ids = [f"holder-{index}" for index in range(7)]
+        members += [
+            {"id": name, "role": "KEY_HOLDER", "signing_key": get_public_key(name)}
+            for name in holder_ids
+        ]
         members.append({"id": "r", "role": "REGION", "signing_key": get_public_key("r1")})
         body = encode_message(
             "RosterDocument",
@@ -78,6 +80,11 @@ class FakeReplica(ThreadingHTTPServer):
         )
         signature = create_key(root).sign(b"nareva.roster.v1\0" + body)
         self.files["roster"] = encode_message("Signed", body=body, signature=signature)
+        vote = b"nareva.roster-certificate.v1\0" + hashlib.sha256(body).digest()
+        self.files["roster/certificate"] = encode_message(
+            "RosterCertificate",
+            signatures={name: create_key(name).sign(vote) for name in holder_ids[:signer_count]},
+        )
         self.roster_version = version
 
     def publish_versions(
@@ -87,7 +94,6 @@ class FakeReplica(ThreadingHTTPServer):
         key_names: Sequence[str] = ("a1", "b1"),
         risk_calibration: str = "",
         approved_by_number: Mapping[int, int] | None = None,
-        latest_roster: bytes = b"",
     ) -> None:
         """The records from fork_number on differ from those of the default history."""
         records: list[bytes] = []
@@ -96,7 +102,6 @@ class FakeReplica(ThreadingHTTPServer):
             header = encode_message("Header", site_id="site", total_spent=number)
             regions = [{"region_id": "north", "headers": [{"body": header}]}]
             manifest = encode_message("Manifest", regions=regions)
-            has_roster = number == latest_number and bool(latest_roster)
             record = encode_message(
                 "Version",
                 format_version=2,
@@ -109,7 +114,6 @@ class FakeReplica(ThreadingHTTPServer):
                 previous_hash=hashlib.sha256(records[0]).digest() if records else b"",
                 weights=create_blob_ref(weights),
                 manifest=create_blob_ref(manifest),
-                roster=create_blob_ref(latest_roster) if has_roster else None,
             )
             records.insert(0, record)
             message = b"nareva.version.v2\0" + record

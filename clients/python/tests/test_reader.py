@@ -12,6 +12,7 @@ from fake_replica import FakeReplica, get_public_key
 
 import nareva
 from nareva._messages import FIELDS_BY_MESSAGE, parse_message
+from nareva._seen import SeenVersions
 
 
 def serve_replica() -> Iterator[FakeReplica]:
@@ -319,65 +320,45 @@ def test_a_seen_version_is_not_reported_as_missing(
         reader.get_version(latest.number + 1)
 
 
-@pytest.mark.parametrize("is_named", [False, True])
-def test_minority_revocation_replaces_a_draft_only_if_the_latest_record_names_it(
-    replica: FakeReplica, other_replica: FakeReplica, state_file: Path, is_named: bool
-) -> None:
-    other_replica.publish_roster(2, ["a1", "b1", "c1"])
-    other_replica.publish_versions(2, key_names=["a1", "c1"])
-    draft_reader = nareva.ModelReader(other_replica.url, state_file)
-    draft_reader.get_latest_version()
-    replica.publish_roster(2, ["a1", "b1", "c2"], former_key_names=["c1"])
-    replica.publish_versions(3, latest_roster=replica.files["roster"] if is_named else b"older")
-    assert nareva.ModelReader(replica.url, state_file).get_latest_version().number == 3
-
-    if is_named:
-        with pytest.raises(nareva.ReadError, match="1 national replicas of roster 2"):
-            draft_reader.get_version(2)
-    else:
-        assert draft_reader.get_version(2).number == 2
-
-
-def test_published_roster_replaces_a_stored_draft(
-    replica: FakeReplica, other_replica: FakeReplica, state_file: Path
-) -> None:
-    other_replica.publish_roster(2, ["a1", "b1", "c1"])
-    other_replica.publish_versions(2)
-    nareva.ModelReader(other_replica.url, state_file).get_latest_version()
-    replica.publish_roster(2, ["a2", "b2", "c1"], former_key_names=["a1", "b1"])
+@pytest.mark.parametrize("signer_count", [0, 4])
+def test_refuses_a_draft(replica: FakeReplica, state_file: Path, signer_count: int) -> None:
+    reader = nareva.ModelReader(replica.url, state_file)
+    replica.publish_roster(2, ["a2", "b2", "c1"], signer_count=signer_count)
     replica.publish_versions(3, key_names=["a2", "b2"])
-    assert nareva.ModelReader(replica.url, state_file).get_latest_version().number == 3
+    with pytest.raises(nareva.ReadError, match=f"signatures of {signer_count} key holders"):
+        reader.get_latest_version()
 
-    other_replica.publish_versions(4)
-    with pytest.raises(nareva.ReadError, match="0 national replicas of roster 2"):
+    replica.publish_roster(1, ["a1", "b1", "c1"])
+    replica.publish_versions(3)
+    assert reader.get_latest_version().number == 3
+
+
+@pytest.mark.parametrize("reads_latest", [False, True])
+def test_certified_roster_replaces_a_stored_draft(
+    replica: FakeReplica, other_replica: FakeReplica, state_file: Path, reads_latest: bool
+) -> None:
+    other_replica.publish_roster(2, ["a1", "b1", "c1"], signer_count=0)
+    other_replica.publish_versions(3, key_names=["a1", "c1"])
+    SeenVersions(state_file).record_roster(2, other_replica.files["roster"])
+    replica.publish_roster(2, ["a1", "b1", "c2"])
+    replica.publish_versions(3)
+    reader = nareva.ModelReader(replica.url, state_file)
+    assert (reader.get_latest_version() if reads_latest else reader.get_version(3)).number == 3
+
+    with pytest.raises(nareva.ReadError, match="1 national replicas of roster 2"):
         nareva.ModelReader(other_replica.url, state_file).get_latest_version()
 
 
-@pytest.mark.parametrize(
-    ("key_names", "former_key_names", "root"),
-    [
-        (["a2", "b2", "c1"], ["a1"], "next"),
-        (["a2", "b2"], ["a1", "b1"], "next"),
-        (["a2", "b2", "c1"], ["a1", "b1"], "root"),
-    ],
-    ids=["unrelated key", "other replicas", "replaced root key"],
-)
-def test_keeps_a_roster_that_another_of_its_version_does_not_continue(
-    replica: FakeReplica,
-    state_file: Path,
-    key_names: list[str],
-    former_key_names: list[str],
-    root: str,
+def test_keeps_a_roster_whose_sibling_has_a_replaced_root_key(
+    replica: FakeReplica, state_file: Path
 ) -> None:
     replica.publish_roster(2, ["a1", "b1", "c1"], "next", ["root"])
     replica.publish_versions(2)
-    reader = nareva.ModelReader(replica.url, state_file)
-    reader.get_latest_version()
-    former_roots = ["root"] if root == "next" else []
-    replica.publish_roster(2, key_names, root, former_roots, former_key_names)
+    nareva.ModelReader(replica.url, state_file).get_latest_version()
+    replica.publish_roster(2, ["a2", "b2", "c1"])
     replica.publish_versions(3, key_names=["a2", "b2"])
     with pytest.raises(nareva.ReadError, match="0 national replicas of roster 2"):
-        reader.get_latest_version()
+        nareva.ModelReader(replica.url, state_file).get_latest_version()
 
 
 def test_keeps_the_versions_of_a_format_1_state_file(replica: FakeReplica, tmp_path: Path) -> None:
@@ -411,6 +392,11 @@ def test_verifies_and_describes_responses_of_a_real_replica(
         replica.files = {name.replace(".", "/"): archive.read(name) for name in archive.namelist()}
     root_key = replica.files["root_public_key"].decode()
     reader = nareva.ModelReader(replica.url, state_file, root_public_key=root_key)
+    with pytest.raises(nareva.ReadError, match="has no certificate") as raised:
+        reader.get_version(7)
+    assert raised.type is nareva.ReadError
+    # The replica's release had no certificates, and its readers stored the roster without one.
+    SeenVersions(state_file).record_roster(2, replica.files["roster"])
     for number in (7, 0, 3, 4, 6):
         assert reader.get_version(number).description == json.loads(replica.files[str(number)])
 

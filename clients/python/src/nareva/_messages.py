@@ -10,12 +10,8 @@ _Field = descriptor_pb2.FieldDescriptorProto
 FIELDS_BY_MESSAGE = {
     "Signed": ["bytes body = 1", "bytes signature = 2"],
     "BlobRef": ["bytes hash = 1", "int64 size = 2"],
-    "RosterMember": [
-        "string id = 1",
-        "string role = 2",
-        "bytes signing_key = 8",
-        "repeated bytes former_signing_keys = 9",
-    ],
+    "RosterMember": ["string id = 1", "string role = 2", "bytes signing_key = 8"],
+    "RosterCertificate": ["map<string, bytes> signatures = 1"],
     "RosterDocument": [
         "string federation = 2",
         "int64 version = 3",
@@ -81,7 +77,13 @@ def _create_message_classes() -> dict[str, Any]:
             *labels, type_name, name, _, number = declaration.split()
             field = message.field.add(name=name, number=int(number))
             field.label = _Field.LABEL_REPEATED if labels else _Field.LABEL_OPTIONAL
-            if type_name in FIELDS_BY_MESSAGE:
+            if labels == ["map<string,"]:
+                entry = message.nested_type.add(name=f"{name.title()}Entry")
+                entry.options.map_entry = True
+                entry.field.add(name="key", number=1, type=_Field.TYPE_STRING)
+                entry.field.add(name="value", number=2, type=_Field.TYPE_BYTES)
+                field.type, field.type_name = _Field.TYPE_MESSAGE, f".{message_name}.{entry.name}"
+            elif type_name in FIELDS_BY_MESSAGE:
                 field.type, field.type_name = _Field.TYPE_MESSAGE, f".{type_name}"
             else:
                 field.type = _Field.Type.Value(f"TYPE_{type_name.upper()}")

@@ -53,16 +53,10 @@ class SeenVersions:
     def record_roster(self, version: int, content: bytes) -> None:
         """Commit the roster durably, unless a newer one is stored."""
         with self._open_transaction() as database:
-            database.execute("INSERT OR IGNORE INTO rosters VALUES (?, ?)", (version, content))
+            database.execute("INSERT OR REPLACE INTO rosters VALUES (?, ?)", (version, content))
             database.execute(
                 "DELETE FROM rosters WHERE version < (SELECT MAX(version) FROM rosters)"
             )
-
-    def replace_roster(self, old_content: bytes, content: bytes) -> bool:
-        """Commit content in place of old_content. Return False if neither is the stored roster."""
-        with self._open_transaction() as database:
-            query = "UPDATE rosters SET content = ? WHERE content IN (?, ?)"
-            return database.execute(query, (content, old_content, content)).rowcount > 0
 
     def find_neighbor(self, number: int) -> tuple[int, str] | None:
         """Return the number and hash of the stored version that number must be linked to."""

@@ -1,5 +1,6 @@
-"""Verification of the root's signature on a roster, and a national majority's on a record."""
+"""Verification of a roster and its certificate, and of the signatures on a record."""
 
+import hashlib
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any
@@ -11,7 +12,9 @@ from nareva._messages import InvalidAnswerError, parse_message
 
 _ROSTER_DOMAIN = b"nareva.roster.v1"
 _ROTATION_DOMAIN = b"nareva.root-key-rotation.v1"
+_CERTIFICATE_DOMAIN = b"nareva.roster-certificate.v1"
 _VERSION_DOMAIN = b"nareva.version.v2"
+_KEY_THRESHOLD = 5
 _MAX_FORMAT_VERSION = 2
 
 
@@ -22,28 +25,10 @@ class Roster:
     federation: str
     version: int
     national_keys: Mapping[str, bytes]
-    former_national_keys: Mapping[str, list[bytes]]
+    holder_keys: Mapping[str, bytes]
     root_keys: list[bytes]
+    body_hash: bytes
     content: bytes
-
-    def can_replace(self, other: "Roster") -> bool:
-        """Return whether other has the same version, and no key that is newer than this roster's.
-
-        Either may be a discarded draft, so the replacement must undo no revocation.
-        """
-        return (
-            (self.federation, self.version) == (other.federation, other.version)
-            and self.root_keys[: len(other.root_keys)] == other.root_keys
-            and self.national_keys.keys() == other.national_keys.keys()
-            and all(
-                key == other.national_keys[replica_id]
-                or (
-                    other.national_keys[replica_id] in self.former_national_keys[replica_id]
-                    and key not in other.former_national_keys[replica_id]
-                )
-                for replica_id, key in self.national_keys.items()
-            )
-        )
 
 
 def verify_roster(content: bytes, root_public_key: bytes) -> Roster:
@@ -53,10 +38,33 @@ def verify_roster(content: bytes, root_public_key: bytes) -> Roster:
     is_signed = _is_signed(root_keys[-1], _ROSTER_DOMAIN, signed.body, signed.signature)
     if not is_signed or root_public_key not in root_keys:
         raise InvalidAnswerError("the roster is not signed by root_public_key")
-    replicas = [each for each in document.members if each.role == "NATIONAL"]
-    keys = {each.id: each.signing_key for each in replicas}
-    former_keys = {each.id: list(each.former_signing_keys) for each in replicas}
-    return Roster(document.federation, document.version, keys, former_keys, root_keys, content)
+    return Roster(
+        federation=document.federation,
+        version=document.version,
+        national_keys=_select_keys(document.members, "NATIONAL"),
+        holder_keys=_select_keys(document.members, "KEY_HOLDER"),
+        root_keys=root_keys,
+        body_hash=hashlib.sha256(signed.body).digest(),
+        content=content,
+    )
+
+
+def verify_certificate(content: bytes, roster: Roster) -> None:
+    """Require the proof that roster is published. The root's signature also fits a draft."""
+    signatures = parse_message("RosterCertificate", content).signatures
+    signer_count = sum(
+        _is_signed(key, _CERTIFICATE_DOMAIN, roster.body_hash, signatures.get(holder_id, b""))
+        for holder_id, key in roster.holder_keys.items()
+    )
+    if signer_count < _KEY_THRESHOLD:
+        raise InvalidAnswerError(
+            f"roster {roster.version} has valid signatures of {signer_count} key holders; "
+            f"{_KEY_THRESHOLD} are required"
+        )
+
+
+def _select_keys(members: Iterable[Any], role: str) -> dict[str, bytes]:
+    return {each.id: each.signing_key for each in members if each.role == role}
 
 
 def _verify_rotations(documents: Iterable[Any]) -> list[bytes]:

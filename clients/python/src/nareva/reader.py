@@ -19,7 +19,7 @@ from nareva._description import compute_hash, describe_manifest, describe_record
 from nareva._files import replace_file
 from nareva._messages import InvalidAnswerError, parse_message
 from nareva._seen import ConflictError, SeenVersions
-from nareva._signatures import Roster, verify_record, verify_roster
+from nareva._signatures import Roster, verify_certificate, verify_record, verify_roster
 from nareva._tensors import decode_weights
 from nareva.trainer import Weights
 
@@ -94,6 +94,7 @@ class ModelReader:
         self._timeout = timeout
         self._root_public_key = _parse_root_key(root_public_key)
         self._seen = SeenVersions(Path(state_file))
+        self._certified_version = 1  # The first roster needs no certificate.
         try:
             self._load_roster()
         except InvalidAnswerError as error:
@@ -202,18 +203,7 @@ class ModelReader:
     def _fetch_signed(self, endpoint: str, name: str) -> Version:
         content = self._fetch_bytes(endpoint, f"models/{name}/signed_record")
         signed = parse_message("SignedVersion", content)
-        roster = self._update_roster(endpoint, signed.roster_version)
-        try:
-            record = verify_record(signed, roster)
-        except InvalidAnswerError:
-            if signed.roster_version != roster.version or not self._try_replace_draft(
-                endpoint, roster, signed
-            ):
-                raise
-            record = parse_message("Version", signed.record)
-        else:
-            if name == "latest" and signed.roster_version == roster.version:
-                self._adopt_recorded_roster(endpoint, roster, record.roster)
+        record = verify_record(signed, self._update_roster(endpoint, signed.roster_version))
         description = describe_record(record, compute_hash(signed.record))
         if record.manifest.hash:
             description |= self._fetch_manifest_description(endpoint, record)
@@ -248,42 +238,37 @@ class ModelReader:
         return None if content is None else verify_roster(content, self._root_public_key)
 
     def _update_roster(self, endpoint: str, announced_version: int) -> Roster:
-        """Return the newest roster, after fetching endpoint's if it announces a newer one."""
+        """Return the newest roster, after asking endpoint if it may have a better one."""
         stored = self._load_roster()
-        if stored is not None and stored.version >= announced_version:
-            return stored
-        content = self._fetch_bytes(endpoint, "roster")
-        served = verify_roster(content, self._root_public_key)
-        if stored is not None and served.federation != stored.federation:
-            raise InvalidAnswerError(f"the roster is not that of federation {stored.federation}")
-        if stored is not None and served.version <= stored.version:
-            return stored
-        if stored is not None and served.root_keys[: len(stored.root_keys)] != stored.root_keys:
-            raise InvalidAnswerError("the roster is signed with a root key that was replaced")
-        self._seen.record_roster(served.version, content)
+        if stored is None or announced_version > stored.version:
+            return self._adopt_served_roster(endpoint, stored)
+        if announced_version == stored.version > self._certified_version:
+            # A release before 0.5.0 may have stored a draft.
+            with contextlib.suppress(InvalidAnswerError):
+                return self._adopt_served_roster(endpoint, stored)
+        return stored
+
+    def _adopt_served_roster(self, endpoint: str, stored: Roster | None) -> Roster:
+        served = verify_roster(self._fetch_bytes(endpoint, "roster"), self._root_public_key)
+        if stored is not None:
+            if served.federation != stored.federation:
+                raise InvalidAnswerError(
+                    f"the roster is not that of federation {stored.federation}"
+                )
+            if served.version < stored.version or served.version <= self._certified_version:
+                return stored
+            if served.root_keys[: len(stored.root_keys)] != stored.root_keys:
+                raise InvalidAnswerError("the roster is signed with a root key that was replaced")
+        if served.version > 1:
+            try:
+                verify_certificate(self._fetch_bytes(endpoint, "roster/certificate"), served)
+            except urllib.error.HTTPError as error:
+                error.close()
+                raise InvalidAnswerError(f"roster {served.version} has no certificate") from error
+        if served != stored:
+            self._seen.record_roster(served.version, served.content)
+        self._certified_version = served.version
         return served
-
-    def _adopt_recorded_roster(self, endpoint: str, stored: Roster, recorded: Any) -> None:
-        """Replace a stored draft that verified the record, but may list a revoked minority."""
-        if recorded.hash.hex() in ("", compute_hash(stored.content)):
-            return
-        # The record may also name an older roster than endpoint's.
-        with contextlib.suppress(OSError, http.client.HTTPException, InvalidAnswerError):
-            content = self._fetch_file(endpoint, "roster", recorded.hash.hex(), recorded.size)
-            served = verify_roster(content, self._root_public_key)
-            if served.can_replace(stored):
-                self._seen.replace_roster(stored.content, content)
-
-    def _try_replace_draft(self, endpoint: str, stored: Roster, signed: Any) -> bool:
-        """Store endpoint's roster in place of stored, if it continues it and verifies signed."""
-        try:
-            served = verify_roster(self._fetch_bytes(endpoint, "roster"), self._root_public_key)
-            verify_record(signed, served)
-        except InvalidAnswerError:
-            return False
-        return served.can_replace(stored) and self._seen.replace_roster(
-            stored.content, served.content
-        )
 
     def _try_record_version(self, endpoint: str, version: Version, *, is_latest: bool) -> bool:
         """Link version to state_file's chain. Return False if another reader changed it first."""

@@ -19,7 +19,7 @@ import org.nareva.protocol.v1.Signed;
  * @param weight in (0, 1] for a site, otherwise 0
  * @param apiAddress present for aggregators and key holders
  * @param raftAddress present for aggregators
- * @param formerSigningKeys the keys that a site or a national replica had in earlier rosters
+ * @param formerSigningKeys the keys that a site had in earlier rosters
  */
 public record Member(
     String id,
@@ -94,11 +94,6 @@ public record Member(
         && Objects.equals(raftAddress, previous.raftAddress);
   }
 
-  /** Returns whether the root replaced or revoked the keys of {@code previous} with this entry. */
-  boolean isSuccessorOf(Member previous) {
-    return formerSigningKeys.contains(previous.signingKey)
-        && !previous.formerSigningKeys.contains(signingKey);
-  }
 
   public boolean isRevoked() {
     return keyMetadata.origin() == KeyOrigin.REVOCATION;

@@ -279,26 +279,6 @@ public final class Roster {
         && !ancestorHashes.get(ancestorHashes.size() - (int) distance).equals(earlier.hash);
   }
 
-  /**
-   * Returns whether each national replica has its keys of {@code other}, or their successors. This
-   * roster then lists no national key that {@code other} has revoked or replaced.
-   */
-  public boolean continuesNationalKeysOf(Roster other) {
-    List<Member> replicas = getReplicas(NATIONAL_GROUP);
-    return replicas.size() == other.getReplicas(NATIONAL_GROUP).size()
-        && replicas.stream()
-            .allMatch(
-                replica ->
-                    other
-                        .findMember(replica.id())
-                        .filter(known -> known.role() == Role.NATIONAL)
-                        .filter(
-                            known ->
-                                replica.signingKey().equals(known.signingKey())
-                                    || replica.isSuccessorOf(known)
-                                    || (!known.isRevoked() && replica.isRenewalOf(known)))
-                        .isPresent());
-  }
 
   /** Returns the root's public keys, oldest first. The last one signed this roster. */
   public List<ByteString> getRootPublicKeys() {

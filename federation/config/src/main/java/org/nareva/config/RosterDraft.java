@@ -190,7 +190,7 @@ public final class RosterDraft {
     RosterRules.requireSameGroup(current, next);
     RosterMember.Builder message =
         next.toMessage().toBuilder().setWeight(current.weight()).clearFormerSigningKeys();
-    if (current.role() == Role.SITE || current.role() == Role.NATIONAL) {
+    if (current.role() == Role.SITE) {
       message
           .addAllFormerSigningKeys(current.formerSigningKeys())
           .addFormerSigningKeys(current.signingKey());

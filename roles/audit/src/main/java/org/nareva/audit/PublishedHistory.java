@@ -274,8 +274,7 @@ final class PublishedHistory {
 
   private static RuntimeException convertFailure(UnavailableException failure) {
     if (failure.getCause() instanceof VerificationException cause
-        && cause.getKind() != VerificationException.Kind.OLDER_ROSTER
-        && cause.getKind() != VerificationException.Kind.CONFLICTING_ROSTER) {
+        && cause.getKind() != VerificationException.Kind.OLDER_ROSTER) {
       Rule rule = cause.getKind() == VerificationException.Kind.HASH ? Rule.FILE : Rule.SIGNATURE;
       return new ViolationException(
           cause.getVersionNumber(), rule, String.valueOf(cause.getMessage()));

@@ -1,5 +1,7 @@
 package org.nareva.audit;
 
+import org.nareva.protocol.v1.RosterCertificate;
+import org.nareva.config.CertifiedRoster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -94,7 +96,7 @@ class SignatureAuditTest extends AuditFixture {
   @Test
   void doesNotReturnToTheKeysOfAnOlderRoster() throws Exception {
     Roster newerRoster = RosterSigner.signVersion(federationDirectory, federation.getRoster(), 2);
-    Files.write(history.getFile("roster"), newerRoster.toBytes().toByteArray());
+    serveCertifiedRoster(newerRoster);
     editSignedRecord("latest", signed -> signed.setRosterVersion(2));
     assertThat(runAudit().newVersionCount()).isEqualTo(2);
 
@@ -210,19 +212,27 @@ class SignatureAuditTest extends AuditFixture {
   }
 
   @Test
-  void storedDraftGivesNoVerdictOnAnotherRosterOfItsVersion() throws Exception {
-    Roster discarded = RosterSigner.signVersion(federationDirectory, federation.getRoster(), 2);
-    assertThat(runAuditWith(discarded).newVersionCount()).isEqualTo(2);
-    Files.write(history.getFile("roster"), discarded.toBytes().toByteArray());
-    editSignedRecord("latest", signed -> signed.setRosterVersion(2).clearSignatures());
-    assertViolation(1, Rule.SIGNATURE, "signature");
-
-    Roster published = signNextRoster(draft -> draft.revokeMember("national-0"));
-    Files.write(history.getFile("roster"), published.toBytes().toByteArray());
+  void servedDraftGivesNoVerdictAndIsNotStored() throws Exception {
+    Roster draft = RosterSigner.signVersion(federationDirectory, federation.getRoster(), 2);
+    Files.write(history.getFile("roster"), draft.toBytes().toByteArray());
+    editSignedRecord("latest", signed -> signed.setRosterVersion(2));
 
     assertThatThrownBy(this::runAudit)
         .isInstanceOf(UnavailableException.class)
-        .hasMessageContaining("another roster 2");
+        .hasMessageContaining("no valid certificate");
+
+    editSignedRecord("latest", signed -> signed.setRosterVersion(1));
+    assertThat(runAudit().state().getSigningRoster()).isEqualTo(federation.getRoster().toBytes());
+  }
+
+  private void serveCertifiedRoster(Roster roster) throws IOException {
+    var certificate = RosterCertificate.newBuilder();
+    for (int index = 0; index < Roster.KEY_THRESHOLD; index++) {
+      var holder = federation.getHolder(index);
+      certificate.putSignatures(holder.getId(), CertifiedRoster.signVote(roster, holder));
+    }
+    Files.write(history.getFile("roster"), roster.toBytes().toByteArray());
+    Files.write(history.getFile("roster.certificate"), certificate.build().toByteArray());
   }
 
   @Test
@@ -232,7 +242,7 @@ class SignatureAuditTest extends AuditFixture {
     assertThat(runAuditWith(rotated).newVersionCount()).isEqualTo(2);
 
     Roster forged = RosterSigner.signVersion(federationDirectory, federation.getRoster(), 3);
-    Files.write(history.getFile("roster"), forged.toBytes().toByteArray());
+    serveCertifiedRoster(forged);
     editSignedRecord("latest", signed -> signed.setRosterVersion(3));
 
     assertViolation(1, Rule.SIGNATURE, "a root key that roster 2 replaced");
@@ -280,7 +290,7 @@ class SignatureAuditTest extends AuditFixture {
         NodeDirectory.open(copy.getNodeFile("national-0"))
             .renewKeys(Instant.now().plus(Duration.ofDays(100)));
     Roster published = signNextRoster(draft -> draft.replaceMember(EnrolmentRequest.read(request)));
-    Files.write(history.getFile("roster"), published.toBytes().toByteArray());
+    serveCertifiedRoster(published);
     Files.write(copy.getRosterFile(), published.toBytes().toByteArray());
     var identity = copy.loadNode("national-0").getIdentity();
     for (String name : List.of("0", "1", "latest")) {
@@ -317,7 +327,7 @@ class SignatureAuditTest extends AuditFixture {
             RosterSigner.getRootPublicKey(federationDirectory),
             Instant.now().plus(Duration.ofDays(100)));
     Roster published = signNextRoster(draft -> draft.replaceMember(EnrolmentRequest.read(request)));
-    Files.write(history.getFile("roster"), published.toBytes().toByteArray());
+    serveCertifiedRoster(published);
     Files.write(NodeDirectory.open(machine).getRosterFile(), published.toBytes().toByteArray());
     var identity = NodeConfig.load(machine).getIdentity();
     for (String name : List.of("0", "1", "latest")) {
@@ -344,7 +354,7 @@ class SignatureAuditTest extends AuditFixture {
             signed
                 .clearSignatures()
                 .addSignatures(VersionSignatures.sign(formerIdentity, signed.getRecord())));
-    assertThatThrownBy(this::runAudit).hasMessageContaining("another roster 2");
+    assertViolation(1, Rule.SIGNATURE, "signature");
   }
 
   private void publishSupplied(Consumer<Version.Builder> edit) throws IOException {

@@ -1,5 +1,7 @@
 package org.nareva.client;
 
+import org.nareva.protocol.v1.RosterCertificate;
+import org.nareva.config.CertifiedRoster;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -47,6 +49,9 @@ public final class ModelReader implements AutoCloseable {
   private final SeenVersions seen = new SeenVersions();
   private volatile @Nullable Roster newestRoster;
 
+  /** The highest version whose certificate this reader has verified. Version 1 needs none. */
+  private volatile long certifiedVersion = 1;
+
   /** Creates a reader, which closes {@code endpoints}. */
   public ModelReader(ReadEndpoints endpoints, ByteString rootPublicKey) {
     this.endpoints = endpoints;
@@ -54,20 +59,15 @@ public final class ModelReader implements AutoCloseable {
   }
 
   /**
-   * Verifies a roster file, and returns the newest roster seen. Only its keys count from now on.
+   * Verifies a roster file that the user supplies, and returns the newest roster seen. Only its keys
+   * count from now on, until a server has a certified roster of that version or a higher one.
    *
    * @throws ConfigException if the root did not sign it, or it is of another federation
    */
   @CanIgnoreReturnValue
   public synchronized Roster adoptRoster(ByteString content) {
-    Roster roster =
-        newestRoster == null
-            ? Roster.verify(content, rootPublicKey)
-            : newestRoster.verifyOtherVersion(content);
+    Roster roster = verifyRoster(content);
     Roster known = Objects.requireNonNullElse(newestRoster, roster);
-    if (!roster.getFederation().equals(known.getFederation())) {
-      throw new ConfigException("the roster is not that of federation " + known.getFederation());
-    }
     Roster newest = roster.getVersion() > known.getVersion() ? roster : known;
     newestRoster = newest;
     return newest;
@@ -222,17 +222,9 @@ public final class ModelReader implements AutoCloseable {
       throw new IOException("received version %d, expected %s".formatted(number, name));
     }
     Roster known = newestRoster;
-    boolean isCurrent = known != null && known.getVersion() >= signed.getRosterVersion();
-    byte[] rosterFile = isCurrent ? null : endpoints.fetchDocument(endpoint, "roster");
     try {
-      Roster roster =
-          rosterFile == null
-              ? Objects.requireNonNull(known)
-              : adoptRoster(ByteString.copyFrom(rosterFile));
-      Version version = VersionSignatures.verify(signed, roster);
-      if (requested.isEmpty() && signed.getRosterVersion() == roster.getVersion()) {
-        adoptRecordedRoster(endpoint, roster, version.getRoster().getHash(), signed);
-      }
+      Version version =
+          VersionSignatures.verify(signed, updateRoster(endpoint, signed.getRosterVersion()));
       return new PublishedVersion(version, Hashes.compute(signed.getRecord()));
     } catch (RefusedException | ConfigException e) {
       if (known != null
@@ -244,68 +236,63 @@ public final class ModelReader implements AutoCloseable {
             "the server uses roster %d, and not yet roster %d: %s"
                 .formatted(signed.getRosterVersion(), known.getVersion(), e.getMessage()));
       }
-      Optional<Roster> conflicting =
-          known != null && signed.getRosterVersion() == known.getVersion()
-              ? findConflictingRoster(endpoint, known)
-              : Optional.empty();
-      if (conflicting.isPresent()) {
-        return replaceDraft(conflicting.get(), signed)
-            .orElseThrow(
-                () ->
-                    new VerificationException(
-                        Kind.CONFLICTING_ROSTER,
-                        number,
-                        "the server uses another roster %d than the one supplied or stored earlier, so one is a discarded draft: %s"
-                            .formatted(signed.getRosterVersion(), e.getMessage())));
-      }
       throw new VerificationException(Kind.SIGNATURE, number, String.valueOf(e.getMessage()));
     }
   }
 
-  /** A draft also verifies the records of a roster that revokes a minority of its national keys. */
-  private void adoptRecordedRoster(
-      URI endpoint, Roster known, ByteString recordedHash, SignedVersion signed)
-      throws InterruptedException {
-    if (!recordedHash.isEmpty() && !recordedHash.equals(Hashes.compute(known.toBytes()))) {
-      var _ =
-          findConflictingRoster(endpoint, known)
-              .filter(served -> recordedHash.equals(Hashes.compute(served.toBytes())))
-              .flatMap(served -> replaceDraft(served, signed));
+  /** Returns the newest roster, after asking {@code endpoint} if it may have a better one. */
+  private Roster updateRoster(URI endpoint, long announcedVersion)
+      throws IOException, InterruptedException {
+    Roster known = newestRoster;
+    if (known == null || announcedVersion > known.getVersion()) {
+      if (!adoptServedRoster(endpoint)) {
+        throw new IOException("the server's roster has no valid certificate of the key holders");
+      }
+    } else if (announcedVersion == known.getVersion() && announcedVersion > certifiedVersion) {
+      try {
+        var _ = adoptServedRoster(endpoint);
+      } catch (ConfigException | RefusedException _) {
+        // The supplied roster still decides.
+      }
     }
+    return Objects.requireNonNull(newestRoster);
   }
 
-  /**
-   * Adopts {@code served} in place of another roster of its version, if its keys signed the record.
-   * Either may be the discarded draft, so {@code served} must undo no revocation of a national key.
-   */
-  private synchronized Optional<PublishedVersion> replaceDraft(
-      Roster served, SignedVersion signed) {
-    Roster known = Objects.requireNonNull(newestRoster);
-    if (served.getVersion() != known.getVersion() || !served.continuesNationalKeysOf(known)) {
-      return Optional.empty();
-    }
+  /** Returns false if the endpoint's roster may be a draft. */
+  private boolean adoptServedRoster(URI endpoint) throws IOException, InterruptedException {
+    Roster served = verifyRoster(ByteString.copyFrom(endpoints.fetchDocument(endpoint, "roster")));
     try {
-      Version version = VersionSignatures.verify(signed, served);
-      newestRoster = served;
-      return Optional.of(new PublishedVersion(version, Hashes.compute(signed.getRecord())));
-    } catch (RefusedException _) {
-      return Optional.empty();
+      if (served.getVersion() > 1) {
+        var certificate =
+            RosterCertificate.parseFrom(endpoints.fetchDocument(endpoint, "roster/certificate"));
+        if (!new CertifiedRoster(served, certificate).isCertified()) {
+          return false;
+        }
+      }
+    } catch (ConfigException | RefusedException _) {
+      return false;
     }
+    synchronized (this) {
+      long version = served.getVersion();
+      if (version > getRosterVersion()
+          || (version == getRosterVersion() && version > certifiedVersion)) {
+        newestRoster = served;
+        certifiedVersion = version;
+      }
+    }
+    return true;
   }
 
-  private Optional<Roster> findConflictingRoster(URI endpoint, Roster known)
-      throws InterruptedException {
-    try {
-      return Optional.of(
-              known.verifyOtherVersion(
-                  ByteString.copyFrom(endpoints.fetchDocument(endpoint, "roster"))))
-          .filter(
-              served ->
-                  served.getVersion() == known.getVersion()
-                      && served.getFederation().equals(known.getFederation())
-                      && !served.getHash().equals(known.getHash()));
-    } catch (IOException | RefusedException | ConfigException _) {
-      return Optional.empty();
+  private Roster verifyRoster(ByteString content) {
+    Roster known = newestRoster;
+    if (known == null) {
+      return Roster.verify(content, rootPublicKey);
     }
+    Roster roster = known.verifyOtherVersion(content);
+    ConfigException.require(
+        roster.getFederation().equals(known.getFederation()),
+        "the roster is not that of federation %s",
+        known.getFederation());
+    return roster;
   }
 }

@@ -12,8 +12,6 @@ public final class VerificationException extends IOException {
     SIGNATURE,
     /** The signatures fail, but the server states an older roster than the reader knows. */
     OLDER_ROSTER,
-    /** The signatures fail, but the server has another root-signed roster of the known version. */
-    CONFLICTING_ROSTER,
     /** A signed version is not in one hash chain with a version seen before. */
     FORK
   }

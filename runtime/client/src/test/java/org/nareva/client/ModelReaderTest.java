@@ -1,5 +1,8 @@
 package org.nareva.client;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nareva.protocol.v1.RosterCertificate;
+import org.nareva.config.CertifiedRoster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -102,25 +105,11 @@ class ModelReaderTest {
     assertThat(reader.getVersion(1).version().getNumber()).isEqualTo(1);
   }
 
+
+
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void minorityRevocationReplacesADraftOnlyIfTheLatestRecordNamesIt(boolean isNamed)
-      throws Exception {
-    assertThat(isDraftReplacedByRead(isNamed, /* readsLatest= */ true)).isEqualTo(isNamed);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "only the latest record is compared with the stored roster",
-      withExceptions = MultipleFailuresError.class)
-  void minorityRevocationReplacesADraftIfANumberedRecordNamesIt() throws Exception {
-    boolean isReplaced = isDraftReplacedByRead(/* isNamed= */ true, /* readsLatest= */ false);
-
-    assertSoftly(softly -> softly.assertThat(isReplaced).isTrue());
-  }
-
-  /** {@code isNamed} is whether the record names the roster that revokes a national minority. */
-  private boolean isDraftReplacedByRead(boolean isNamed, boolean readsLatest) throws Exception {
+  @CsvSource({"5, true", "5, false", "4, true", "0, false"})
+  void onlyACertifiedRosterReplacesADraft(int signatureCount, boolean readsLatest) throws Exception {
     FederationDirectory federation =
         Provisioner.create(
             FederationFile.createLocal(national.getRoster().getSettings(), List.of(8), 3, 3),
@@ -130,11 +119,10 @@ class ModelReaderTest {
     Roster draft = changes.signRoster(directory.resolve("draft"));
     changes.revokeMember("national-2");
     Roster revocation = changes.signRoster(directory.resolve("revocation"));
-    Roster recorded = isNamed ? revocation : federation.loadNode("national-0").getRoster();
     ByteString record =
         Version.newBuilder()
             .setFederation(draft.getFederation())
-            .setRoster(BlobRef.newBuilder().setHash(Hashes.compute(recorded.toBytes())))
+            .setRoster(BlobRef.newBuilder().setHash(Hashes.compute(revocation.toBytes())))
             .build()
             .toByteString();
     var signed = SignedVersion.newBuilder().setRecord(record).setRosterVersion(2);
@@ -145,6 +133,20 @@ class ModelReaderTest {
         "/first/v1/models/%s/signed_record".formatted(readsLatest ? "latest" : "0"),
         signed.build().toByteArray());
     resources.put("/first/v1/roster", revocation.toBytes().toByteArray());
+    var certificate = RosterCertificate.newBuilder();
+    for (int index = 0; index < signatureCount; index++) {
+      var holder = federation.loadNode("keyholder-" + index).getIdentity();
+      certificate.putSignatures(holder.getId(), CertifiedRoster.signVote(revocation, holder));
+    }
+    resources.put("/first/v1/roster/certificate", certificate.build().toByteArray());
+    boolean isCertified = signatureCount >= Roster.KEY_THRESHOLD;
+    if (!isCertified) {
+      try (var newReader = new ModelReader(new ReadEndpoints(endpoints.subList(0, 1), TIMEOUT, "secret", null), root.getPublicKey())) {
+        assertThatThrownBy(() -> { var _ = readsLatest ? newReader.getLatestVersion() : newReader.getVersion(0); })
+            .hasMessageContaining("no valid certificate");
+        assertThat(newReader.findNewestRoster()).isEmpty();
+      }
+    }
 
     try (var draftReader =
         new ModelReader(
@@ -153,9 +155,8 @@ class ModelReaderTest {
       var published = readsLatest ? draftReader.getLatestVersion() : draftReader.getVersion(0);
       assertThat(published.version().getNumber()).isZero();
 
-      var hash = draftReader.findNewestRoster().orElseThrow().getHash();
-      assertThat(List.of(revocation.getHash(), draft.getHash())).contains(hash);
-      return hash.equals(revocation.getHash());
+      assertThat(draftReader.findNewestRoster().orElseThrow().getHash())
+          .isEqualTo((isCertified ? revocation : draft).getHash());
     }
   }
 

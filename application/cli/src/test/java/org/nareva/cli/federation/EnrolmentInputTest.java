@@ -137,7 +137,7 @@ class EnrolmentInputTest {
   }
 
   @Test
-  void installRefusesAnOlderRosterAndOneWithOtherKeys() {
+  void installRefusesAnOlderRosterAndOneWithOtherKeys() throws IOException {
     Path node = consortium.getNode("north-site-3");
     assertThat(
             runCommand("enrol", "install", node, consortium.signRoster("--revoke", "north-site-3"))

@@ -55,6 +55,11 @@ final class VersionRoutes implements AutoCloseable {
           false,
           () -> roster.toBytes().toByteArray());
     }
+    if (path.equals("/v1/roster/certificate")) {
+      byte[] certificate = config.getRosters().getState().active().certificate().toByteArray();
+      return responses.getReply(
+          Hashes.toHex(Hashes.compute(certificate)), Reply.BINARY, false, () -> certificate);
+    }
     Matcher matcher = PATH.matcher(path);
     if (!matcher.matches()) {
       throw new RefusedException(Reason.NOT_FOUND, "the path must be /v1/models/VERSION[/FILE]");
