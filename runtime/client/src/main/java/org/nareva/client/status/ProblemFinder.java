@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.nareva.client.NodeStatuses;
@@ -22,6 +23,7 @@ import org.nareva.config.Member;
 import org.nareva.config.Role;
 import org.nareva.config.Roster;
 import org.nareva.protocol.v1.FileLoss;
+import org.nareva.protocol.v1.KeyHolderStatus;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
 
@@ -129,10 +131,20 @@ final class ProblemFinder {
         "Roster %d has not reached".formatted(national.getRosterVersion()),
         "key holder",
         "Each issues no key until then. If this lasts, run 'nareva enrol install' there.");
+    Set<String> emptyIds =
+        Maps.filterValues(replies.holders(), KeyHolderStatus::getIsEmpty).keySet();
+    addProblem(
+        lacksHolders ? CRITICAL : WARNING,
+        emptyIds.stream().sorted(),
+        "No checkpoint is stored at",
+        "key holder",
+        "Each catches up once a national leader reaches it and %d others that have one."
+            .formatted(Roster.KEY_THRESHOLD));
     addProblem(
         lacksHolders ? CRITICAL : WARNING,
         Sets.difference(replies.getCurrentHolders().keySet(), replies.getUsableHolders().keySet())
             .stream()
+            .filter(id -> !emptyIds.contains(id))
             .sorted(),
         "The national leader gets no answer from",
         "key holder",

@@ -23,16 +23,27 @@ import org.nareva.privacy.Release;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.Approval;
 import org.nareva.protocol.v1.ApproveRequest;
+import org.nareva.protocol.v1.CertificateRequest;
+import org.nareva.protocol.v1.Checkpoint;
+import org.nareva.protocol.v1.CheckpointsGrpc;
+import org.nareva.protocol.v1.ClaimRequest;
+import org.nareva.protocol.v1.CopiesGrpc;
+import org.nareva.protocol.v1.CopyVersionReply;
+import org.nareva.protocol.v1.CopyVersionRequest;
 import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.HolderReply;
+import org.nareva.protocol.v1.HolderReport;
 import org.nareva.protocol.v1.KeyHolderGrpc;
 import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Proposal;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.Reservation;
 import org.nareva.protocol.v1.ShareSum;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.UnmaskRequest;
 import org.nareva.protocol.v1.Version;
+import org.nareva.protocol.v1.Vote;
 import org.nareva.tensors.Safetensors;
 
 /**
@@ -42,6 +53,9 @@ import org.nareva.tensors.Safetensors;
 final class MockFederation implements AutoCloseable {
   private static final Map<String, Integer> SITE_COUNTS =
       new TreeMap<>(Map.of("region-0", 9, "region-1", 8));
+
+  private static final Vote VOTE =
+      Vote.newBuilder().setSignature(ByteString.copyFromUtf8("vote")).build();
 
   private final Path directory;
   private final Recorder recorder;
@@ -217,6 +231,58 @@ final class MockFederation implements AutoCloseable {
         ShareSum.getDefaultInstance());
   }
 
+  private void certifyRecord(MockRound round, ByteString record) {
+    Scenario scenario = round.scenario();
+    if (scenario != Scenario.SERVED_WITHOUT_REGIONAL_COPY) {
+      MockCalls.runServerCall(
+          new ServerObserver(recorder, "region-0-replica-0", false, () -> "national"),
+          CopiesGrpc.getCopyVersionMethod(),
+          List.of(CopyVersionRequest.newBuilder().setRecord(record).build()),
+          CopyVersionReply.getDefaultInstance());
+    }
+    Checkpoint.Builder checkpoint =
+        Checkpoint.newBuilder()
+            .setEpoch(1)
+            .setRecordCount(round.number() + 1)
+            .setRecordHash(createRef(record).getHash());
+    if (scenario == Scenario.HOLDER_IGNORES_LATER_EPOCH) {
+      ByteString report =
+          HolderReport.newBuilder().setEpoch(2).setIsGrant(true).build().toByteString();
+      MockCalls.runServerCall(
+          observeHolder(0),
+          CheckpointsGrpc.getClaimEpochMethod(),
+          List.of(ClaimRequest.getDefaultInstance()),
+          HolderReply.newBuilder().setReport(Signed.newBuilder().setBody(report)).build());
+    } else if (scenario == Scenario.HOLDER_SIGNS_TWO_RECORDS) {
+      signCheckpoint(0, checkpoint.clone().setRecordHash(ByteString.copyFromUtf8("rival")));
+    }
+    for (int index = scenario == Scenario.CERTIFICATE_AT_FOUR_HOLDERS ? 1 : 0; index < 5; index++) {
+      checkpoint.setEpoch(scenario == Scenario.CERTIFICATES_OF_TWO_EPOCHS && index > 2 ? 2 : 1);
+      signCheckpoint(index, checkpoint);
+      var request = CertificateRequest.newBuilder();
+      request.getCertificateBuilder().setCheckpoint(checkpoint.build().toByteString());
+      MockCalls.runServerCall(
+          observeHolder(index),
+          CheckpointsGrpc.getStoreCertificateMethod(),
+          List.of(request.build()),
+          VOTE);
+    }
+  }
+
+  private void signCheckpoint(int holderIndex, Checkpoint.Builder checkpoint) {
+    Proposal proposal =
+        Proposal.newBuilder().setCheckpoint(checkpoint.build().toByteString()).build();
+    MockCalls.runServerCall(
+        observeHolder(holderIndex),
+        CheckpointsGrpc.getSignCheckpointMethod(),
+        List.of(proposal),
+        VOTE);
+  }
+
+  private ServerObserver observeHolder(int index) {
+    return new ServerObserver(recorder, "keyholder-" + index, false, () -> "national");
+  }
+
   private void publishVersion(MockRound round, Manifest manifest, int[] aggregate)
       throws Exception {
     Scenario scenario = round.scenario();
@@ -249,6 +315,7 @@ final class MockFederation implements AutoCloseable {
             .build()
             .toByteString();
     previousHash = createRef(record).getHash();
+    certifyRecord(round, record);
     ByteString description = describeVersion(round.number(), record, artifacts, headers);
     for (MockReplica replica : replicas) {
       artifacts.forEach((name, bytes) -> replica.responses.put(round.number() + "/" + name, bytes));
