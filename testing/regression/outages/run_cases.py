@@ -208,9 +208,12 @@ def replace_machine(federation, group, port, *role_options):
         "--root-public-key",
         federation.root_public_key,
     )
+    previous_file = federation.roster_file
     federation.sign_roster("--replace", directory / f"{node_id}.request")
     if federation.run_command("roster", "publish", federation.root, federation.roster_file):
-        federation.run_command("enrol", "install", "--now", replicas[0].directories[0], federation.roster_file)
+        federation.roster_file = previous_file
+        federation.sign_roster("--replace", directory / f"{node_id}.request", "--emergency")
+        federation.run_command("roster", "publish", federation.root, federation.roster_file)
     federation.run_command("enrol", "install", directory, federation.roster_file)
     replicas[2] = Node(federation, directory.name, "aggregator", [directory])
     replicas[2].start()
@@ -220,10 +223,6 @@ def replace_machine(federation, group, port, *role_options):
     )
     if not is_ready:
         print_status(federation)
-        for node in replicas[:2]:
-            federation.run_command("enrol", "install", "--now", node.directories[0], federation.roster_file)
-        is_ready = wait_until(lambda: time.sleep(0.3) or all(node.is_ready() for node in replicas), 40)
-        federation.print_event(f"RESULT group {group} ready after installing on both survivors: {is_ready}")
 
 
 def partition_half_of_regions(federation):

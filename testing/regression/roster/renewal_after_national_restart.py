@@ -2,8 +2,7 @@
 """O6, P8: a published renewal of expired regional certificates must take effect.
 
 The region's certificate expires, the national replica restarts, and the renewal is published.
-`roster publish` may exit with 1, since the expired region cannot store the roster. The renewal must take effect
-without a further command, and a repeated `roster publish` must then succeed.
+The renewal must take effect without a further command.
 --control omits the restart. libfaketime only backdates 'enrol renew --days 1', to get a short lifetime.
 """
 
@@ -39,24 +38,11 @@ def check_renewal(federation, is_control):
         )
     deadline = time.monotonic() + TIMEOUT_S
     result = federation.try_publish_roster()
-    is_unconfirmed = result.returncode == 1 and "the roster is published" in result.stdout
-    require_condition(result.returncode == 0 or is_unconfirmed, f"roster publish failed: {result.stdout}")
+    require_condition(result.returncode == 0, f"roster publish failed: {result.stdout}")
     log_message(f"roster publish exits with {result.returncode}: {result.stdout.splitlines()[-1]}")
     if federation.wait_for_versions(1, deadline - time.monotonic()):
-        summary = f"a version was served {TIMEOUT_S - deadline + time.monotonic():.0f} s after the renewal"
-        if not is_unconfirmed:
-            return True, summary
-        result = federation.try_publish_roster()
-        return (
-            result.returncode == 0,
-            f"{summary}; a repeated publish exits with {result.returncode}: {result.stdout.splitlines()[-1]}",
-        )
+        return True, f"a version was served {TIMEOUT_S - deadline + time.monotonic():.0f} s after the renewal"
     print(federation.get_status().stdout)
-    if "--workarounds" in sys.argv:
-        federation.install_roster("national-0")
-        log_message(f"served after enrol install on national-0: {federation.wait_for_versions(1, 40)}")
-        federation.install_roster(REPLICA_ID)
-        log_message(f"served after enrol install on {REPLICA_ID}: {federation.wait_for_versions(1, 60)}")
     return False, (
         f"{TIMEOUT_S} s after publish (deadline {DEADLINE_S} s), roster 3 is not in effect and no version is served"
     )

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
 """O3, P8: the documented urgent revocation must leave the national group serving.
 
-enrolment.md: if "a revocation cannot wait, run enrol install on one national replica and restart it".
-The script does that for the revocation of the national leader. --control revokes a site in the same way.
+The script publishes the revocation of the national leader, and then restarts a follower. --control revokes a site in the same way.
 """
 
 import sys
@@ -22,7 +21,7 @@ def check_revocation(federation, is_control):
     require_condition(leader_id, "no national leader")
     follower_id = next(node_id for node_id in federation.list_node_ids("national-*") if node_id != leader_id)
     revoked_id = "north-site-8" if is_control else leader_id
-    require_condition(federation.try_sign_roster("--revoke", revoked_id).returncode == 0, "roster sign failed")
+    federation.change_roster("--revoke", revoked_id)
     federation.install_roster(follower_id)
     federation.stop_processes(follower_id)
     federation.start_process(follower_id)

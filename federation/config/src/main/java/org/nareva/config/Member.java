@@ -94,7 +94,6 @@ public record Member(
         && Objects.equals(raftAddress, previous.raftAddress);
   }
 
-
   public boolean isRevoked() {
     return keyMetadata.origin() == KeyOrigin.REVOCATION;
   }

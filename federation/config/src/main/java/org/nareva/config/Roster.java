@@ -279,7 +279,6 @@ public final class Roster {
         && !ancestorHashes.get(ancestorHashes.size() - (int) distance).equals(earlier.hash);
   }
 
-
   /** Returns the root's public keys, oldest first. The last one signed this roster. */
   public List<ByteString> getRootPublicKeys() {
     return List.copyOf(rootKeys.keys());

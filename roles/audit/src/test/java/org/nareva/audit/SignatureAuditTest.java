@@ -1,7 +1,5 @@
 package org.nareva.audit;
 
-import org.nareva.protocol.v1.RosterCertificate;
-import org.nareva.config.CertifiedRoster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.audit.ViolationException.Rule;
 import org.nareva.client.UnavailableException;
+import org.nareva.config.CertifiedRoster;
 import org.nareva.config.EnrolmentRequest;
 import org.nareva.config.FederationDirectory;
 import org.nareva.config.NodeConfig;
@@ -31,6 +30,7 @@ import org.nareva.config.RosterSigner;
 import org.nareva.documents.VersionSignatures;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.ServerOptimizer;
+import org.nareva.protocol.v1.RosterCertificate;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.Version;
@@ -203,7 +203,7 @@ class SignatureAuditTest extends AuditFixture {
 
   @Test
   void pendingRevocationGivesNoVerdict() throws Exception {
-    Roster pending = signNextRoster(draft -> draft.revokeMember("national-0"));
+    Roster pending = signNextRoster(draft -> { draft.revokeMember("national-0"); draft.declareEmergency(); });
     editSignedRecord("latest", signed -> signed.setRosterVersion(1));
 
     assertThatThrownBy(() -> runAuditWith(pending))

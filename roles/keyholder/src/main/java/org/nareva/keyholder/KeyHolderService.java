@@ -1,5 +1,7 @@
 package org.nareva.keyholder;
 
+import org.nareva.config.RosterState;
+import org.nareva.config.Roster;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.stub.StreamObserver;
@@ -62,6 +64,7 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
         response,
         () -> {
           requireRosterVersion(request.getRosterVersion());
+          requireNoPendingRevocation(request.getRound());
           drain.admitKeyRequest(request.getRound());
           checkpoint.recordKeyRound(request.getRound());
           Signed key = state.getRoundKey(request.getRound());
@@ -149,6 +152,19 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
           : state.expandManifest(Manifest.parseFrom(request.getManifest()), request.getFullHash());
     } catch (InvalidProtocolBufferException e) {
       throw new RefusedException(Reason.MALFORMED, "the manifest is invalid: " + e.getMessage());
+    }
+  }
+
+  /** Aggregators that never activate a roster must not keep its revoked members in new rounds. */
+  private void requireNoPendingRevocation(long round) {
+    RosterState rosters = config.getRosters().getState();
+    Roster published = rosters.published().roster();
+    if (round > state.getStatus().getRound()
+        && published.getRevocations().size() > rosters.active().roster().getRevocations().size()) {
+      throw new RefusedException(
+          Reason.ROUND_NOT_READY,
+          "round %d needs roster %d, which revokes a member"
+              .formatted(round, published.getVersion()));
     }
   }
 

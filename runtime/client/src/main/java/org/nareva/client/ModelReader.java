@@ -1,7 +1,5 @@
 package org.nareva.client;
 
-import org.nareva.protocol.v1.RosterCertificate;
-import org.nareva.config.CertifiedRoster;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -15,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.VerificationException.Kind;
+import org.nareva.config.CertifiedRoster;
 import org.nareva.config.ConfigException;
 import org.nareva.config.Roster;
 import org.nareva.documents.Artifact;
@@ -23,6 +22,7 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RosterCertificate;
 import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.Version;
 import org.nareva.protocol.v1.VersionChain;
@@ -59,8 +59,8 @@ public final class ModelReader implements AutoCloseable {
   }
 
   /**
-   * Verifies a roster file that the user supplies, and returns the newest roster seen. Only its keys
-   * count from now on, until a server has a certified roster of that version or a higher one.
+   * Verifies a roster file that the user supplies, and returns the newest roster seen. Only its
+   * keys count from now on, until a server has a certified roster of that version or a higher one.
    *
    * @throws ConfigException if the root did not sign it, or it is of another federation
    */

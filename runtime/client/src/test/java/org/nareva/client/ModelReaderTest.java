@@ -1,12 +1,8 @@
 package org.nareva.client;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.nareva.protocol.v1.RosterCertificate;
-import org.nareva.config.CertifiedRoster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpExchange;
@@ -29,8 +25,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.nareva.config.CertifiedRoster;
 import org.nareva.config.FederationDirectory;
 import org.nareva.config.FederationFile;
 import org.nareva.config.NodeConfig;
@@ -46,10 +43,10 @@ import org.nareva.privacy.Budget;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.RosterCertificate;
 import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.Version;
 import org.nareva.protocol.v1.VersionChain;
-import org.opentest4j.MultipleFailuresError;
 
 /** One server stands for two endpoints, {@code /first} and {@code /second}. */
 class ModelReaderTest {
@@ -105,11 +102,10 @@ class ModelReaderTest {
     assertThat(reader.getVersion(1).version().getNumber()).isEqualTo(1);
   }
 
-
-
   @ParameterizedTest
   @CsvSource({"5, true", "5, false", "4, true", "0, false"})
-  void onlyACertifiedRosterReplacesADraft(int signatureCount, boolean readsLatest) throws Exception {
+  void onlyACertifiedRosterReplacesADraft(int signatureCount, boolean readsLatest)
+      throws Exception {
     FederationDirectory federation =
         Provisioner.create(
             FederationFile.createLocal(national.getRoster().getSettings(), List.of(8), 3, 3),
@@ -141,8 +137,14 @@ class ModelReaderTest {
     resources.put("/first/v1/roster/certificate", certificate.build().toByteArray());
     boolean isCertified = signatureCount >= Roster.KEY_THRESHOLD;
     if (!isCertified) {
-      try (var newReader = new ModelReader(new ReadEndpoints(endpoints.subList(0, 1), TIMEOUT, "secret", null), root.getPublicKey())) {
-        assertThatThrownBy(() -> { var _ = readsLatest ? newReader.getLatestVersion() : newReader.getVersion(0); })
+      try (var newReader =
+          new ModelReader(
+              new ReadEndpoints(endpoints.subList(0, 1), TIMEOUT, "secret", null),
+              root.getPublicKey())) {
+        assertThatThrownBy(
+                () -> {
+                  var _ = readsLatest ? newReader.getLatestVersion() : newReader.getVersion(0);
+                })
             .hasMessageContaining("no valid certificate");
         assertThat(newReader.findNewestRoster()).isEmpty();
       }

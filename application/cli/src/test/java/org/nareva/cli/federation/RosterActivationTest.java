@@ -1,5 +1,6 @@
 package org.nareva.cli.federation;
 
+import org.nareva.aggregator.unmasking.KeyHolders;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nareva.cli.CommandResult.runCommand;
@@ -159,6 +160,17 @@ class RosterActivationTest {
                     "--timeout=60")
                 .err())
         .contains("would undo the revocation of " + SITE_ID);
+  }
+
+  @Test
+  void keyHoldersIssueNoKeyForAFurtherRoundUnderARosterWithARevokedMember() throws Exception {
+    startPaidRound(1);
+    publishRoster(signRoster(firstRoster, "--revoke", SITE_ID));
+
+    try (var holders = new KeyHolders(federation.getStartedConfig(NATIONAL_ID))) {
+      assertThat(holders.fetchRoundKeys(2, TIMEOUT)).isEmpty();
+      assertThat(holders.fetchRoundKeys(1, TIMEOUT)).hasSize(Roster.KEY_HOLDER_COUNT);
+    }
   }
 
   @Test
