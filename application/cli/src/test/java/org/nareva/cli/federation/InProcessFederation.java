@@ -24,6 +24,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
@@ -75,6 +76,8 @@ final class InProcessFederation implements AutoCloseable {
 
   volatile BiConsumer<String, AggregatorEvent> aggregatorListener = (_, _) -> {};
   volatile BiConsumer<String, KeyHolderEvent> keyHolderListener = (_, _) -> {};
+
+  final AtomicInteger receiptCount = new AtomicInteger();
 
   volatile boolean trainersCrash;
 
@@ -349,7 +352,9 @@ final class InProcessFederation implements AutoCloseable {
             new TrainingPlan(trainer, layout, duration, /* sharesCores= */ true),
             upstream,
             event -> {
-              if (event instanceof SiteEvent.ReleaseDrawn drawn) {
+              if (event instanceof SiteEvent.Delivered) {
+                receiptCount.incrementAndGet();
+              } else if (event instanceof SiteEvent.ReleaseDrawn drawn) {
                 releases
                     .computeIfAbsent(drawn.round(), _ -> new ConcurrentHashMap<>())
                     .put(id, drawn.release().clone());

@@ -162,6 +162,7 @@ class KeyMetadataTest {
   /** Lists every member with only the fields of format 1. */
   private void removeKeyMetadata() throws IOException {
     var draft = new RosterDraft(root, directory.getRosterFile());
+    draft.declareEmergency(); // Every entry changes.
     for (Member each : directory.loadOperator().getRoster().getMembers()) {
       var member =
           new Member(
