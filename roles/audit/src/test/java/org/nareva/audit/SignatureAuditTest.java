@@ -203,7 +203,12 @@ class SignatureAuditTest extends AuditFixture {
 
   @Test
   void pendingRevocationGivesNoVerdict() throws Exception {
-    Roster pending = signNextRoster(draft -> { draft.revokeMember("national-0"); draft.declareEmergency(); });
+    Roster pending =
+        signNextRoster(
+            draft -> {
+              draft.revokeMember("national-0");
+              draft.declareEmergency();
+            });
     editSignedRecord("latest", signed -> signed.setRosterVersion(1));
 
     assertThatThrownBy(() -> runAuditWith(pending))

@@ -1,7 +1,5 @@
 package org.nareva.keyholder;
 
-import org.nareva.config.RosterState;
-import org.nareva.config.Roster;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.stub.StreamObserver;
@@ -11,6 +9,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
+import org.nareva.config.Roster;
+import org.nareva.config.RosterState;
 import org.nareva.keyholder.checkpoint.HolderCheckpoint;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;

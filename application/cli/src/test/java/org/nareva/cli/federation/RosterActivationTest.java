@@ -1,6 +1,5 @@
 package org.nareva.cli.federation;
 
-import org.nareva.aggregator.unmasking.KeyHolders;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nareva.cli.CommandResult.runCommand;
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nareva.aggregator.unmasking.KeyHolders;
 import org.nareva.cli.CommandResult;
 import org.nareva.client.RosterPublisher;
 import org.nareva.config.FederationDirectory;
