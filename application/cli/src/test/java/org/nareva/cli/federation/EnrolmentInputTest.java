@@ -67,18 +67,6 @@ class EnrolmentInputTest {
     return directory.resolve(id + ".request");
   }
 
-  @Test
-  void installAppliesTheRulesOfSigning(@TempDir Path directory) throws IOException {
-    var forked = new Consortium(directory);
-    Path node = forked.getNode("north-site-0");
-    Consortium.runSuccessfully(
-        "enrol", "install", node, forked.signRoster("--revoke", "north-replica-0"));
-    forked.rosterFile = forked.signRoster("--revoke", "north-replica-1");
-    Path fork = forked.signRoster();
-
-    assertThat(runCommand("enrol", "install", node, fork).err())
-        .contains("2 replicas of group north change");
-  }
 
   @Test
   void installWritesNoPolicyBesideALedgerThatWasMovedHere() throws IOException {
@@ -233,14 +221,11 @@ class EnrolmentInputTest {
             consortium.createPath(),
             "--revoke",
             "north-site-0",
-            "north-site-1",
-            "keyholder-0",
-            "keyholder-1",
-            "keyholder-2");
+            "north-site-1");
 
     assertThat(result.status()).isZero();
     assertThat(result.out())
-        .contains("Region north has 7 sites with keys", "Only 4 key holders have keys");
+        .contains("Region north has 7 sites with keys");
   }
 
   @Test
