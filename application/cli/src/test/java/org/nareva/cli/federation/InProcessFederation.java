@@ -1,5 +1,6 @@
 package org.nareva.cli.federation;
 
+import org.nareva.client.RosterWatcher;
 import static org.assertj.core.api.Assertions.fail;
 
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
@@ -91,6 +92,7 @@ final class InProcessFederation implements AutoCloseable {
   volatile Predicate<String> isMethodBlocked = _ -> false;
 
   /** A running node that has been revoked can no longer load its configuration. */
+  private final Map<String, RosterWatcher> rosterWatchers = new ConcurrentHashMap<>();
   private final Map<String, NodeConfig> startedConfigs = new ConcurrentHashMap<>();
 
   private final GroupClient operator;
@@ -165,6 +167,11 @@ final class InProcessFederation implements AutoCloseable {
                   new AggregatorOptions(
                       event -> aggregatorListener.accept(id, event), interceptors));
         });
+    // A node that missed its own renewal can fetch that roster in no other way.
+    Roster installed = config.readRoster(config.getRosters().getInstalledFile());
+    if (installed.getVersion() > config.getRoster().getVersion()) {
+      rosterWatchers.put(id, RosterWatcher.start(config));
+    }
   }
 
   NodeConfig getStartedConfig(String id) {
@@ -188,6 +195,7 @@ final class InProcessFederation implements AutoCloseable {
   }
 
   void stopNode(String id) throws Exception {
+    Optional.ofNullable(rosterWatchers.remove(id)).ifPresent(RosterWatcher::close);
     nodes.remove(id).close();
   }
 
