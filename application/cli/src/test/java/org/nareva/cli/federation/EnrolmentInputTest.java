@@ -67,7 +67,6 @@ class EnrolmentInputTest {
     return directory.resolve(id + ".request");
   }
 
-
   @Test
   void installWritesNoPolicyBesideALedgerThatWasMovedHere() throws IOException {
     Path request = requestElsewhere("moved", consortium.rootPublicKey, "north");
@@ -217,15 +216,10 @@ class EnrolmentInputTest {
   @Test
   void signingNamesARevocationThatStopsRounds() {
     CommandResult result =
-        consortium.trySign(
-            consortium.createPath(),
-            "--revoke",
-            "north-site-0",
-            "north-site-1");
+        consortium.trySign(consortium.createPath(), "--revoke", "north-site-0", "north-site-1");
 
     assertThat(result.status()).isZero();
-    assertThat(result.out())
-        .contains("Region north has 7 sites with keys");
+    assertThat(result.out()).contains("Region north has 7 sites with keys");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package org.nareva.cli.federation;
 
-import org.nareva.client.RosterWatcher;
 import static org.assertj.core.api.Assertions.fail;
 
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
@@ -37,6 +36,7 @@ import org.nareva.aggregator.AggregatorNode;
 import org.nareva.aggregator.AggregatorOptions;
 import org.nareva.client.GroupClient;
 import org.nareva.client.RegionClient;
+import org.nareva.client.RosterWatcher;
 import org.nareva.config.FederationDirectory;
 import org.nareva.config.FederationFile;
 import org.nareva.config.Member;
@@ -93,6 +93,7 @@ final class InProcessFederation implements AutoCloseable {
 
   /** A running node that has been revoked can no longer load its configuration. */
   private final Map<String, RosterWatcher> rosterWatchers = new ConcurrentHashMap<>();
+
   private final Map<String, NodeConfig> startedConfigs = new ConcurrentHashMap<>();
 
   private final GroupClient operator;

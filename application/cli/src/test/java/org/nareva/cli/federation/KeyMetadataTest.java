@@ -141,7 +141,10 @@ class KeyMetadataTest {
 
   private void signFirstRoster() throws IOException {
     var draft = new RosterDraft(root, null);
-    draft.setSettingsFile(Files.writeString(directory.path().resolve("f.toml"), "name = 'new'\nprivacy = { unit = 'hospital', planned_rounds = 100 }"));
+    draft.setSettingsFile(
+        Files.writeString(
+            directory.path().resolve("f.toml"),
+            "name = 'new'\nprivacy = { unit = 'hospital', planned_rounds = 100 }"));
     for (String id : listMemberIds()) {
       draft.addMember(requestRenewal(id));
     }
