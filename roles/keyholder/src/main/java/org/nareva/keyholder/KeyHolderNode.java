@@ -12,9 +12,11 @@ import java.util.function.Consumer;
 import org.nareva.config.FirstStartMarker;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
+import org.nareva.keyholder.checkpoint.ApprovedHeaders;
 import org.nareva.keyholder.checkpoint.CheckpointFile;
 import org.nareva.keyholder.checkpoint.CheckpointSection;
 import org.nareva.keyholder.checkpoint.CheckpointService;
+import org.nareva.keyholder.checkpoint.HeaderSection;
 import org.nareva.keyholder.checkpoint.HolderCheckpoint;
 import org.nareva.keyholder.checkpoint.RosterVotes;
 import org.nareva.keyholder.checkpoint.WatermarkSection;
@@ -28,11 +30,16 @@ public final class KeyHolderNode implements AutoCloseable {
 
   private final RpcServer server;
   private final DrainState drain;
+  private final ApprovedHeaders headers;
   private final HolderCheckpoint checkpoint;
 
-  private KeyHolderNode(RpcServer server, DrainState drain, HolderCheckpoint checkpoint) {
+  private KeyHolderNode(
+      RpcServer server,
+      KeyHolderService service,
+      HolderCheckpoint checkpoint) {
     this.checkpoint = checkpoint;
-    this.drain = drain;
+    drain = service.drain;
+    headers = service.headers;
     this.server = server;
   }
 
@@ -47,7 +54,7 @@ public final class KeyHolderNode implements AutoCloseable {
     }
     var state = new KeyHolderState(config::getMembership, new SecureRandom());
     Path marker = FirstStartMarker.getFile(config.getFile());
-    List<CheckpointSection> sections = List.of(new WatermarkSection(), new RosterVotes());
+    List<CheckpointSection> sections = List.of(new HeaderSection(), new WatermarkSection(), new RosterVotes());
     var checkpoint =
         new HolderCheckpoint(
             new CheckpointFile(config.getDataDirectory()),
@@ -59,12 +66,14 @@ public final class KeyHolderNode implements AutoCloseable {
     List<BindableService> services =
         List.of(
             service,
+            service.headers,
             new RosterService(config.getRosters(), DurableFiles::write, () -> {}),
             WatermarkSection.createService(checkpoint),
             new CheckpointService(checkpoint, () -> FirstStartMarker.deleteMarker(marker)));
     return new KeyHolderNode(
-        RpcServer.start(config, services, interceptors), service.drain, checkpoint);
+        RpcServer.start(config, services, interceptors), service, checkpoint);
   }
+
 
   /** Returns whether the next holder may be restarted, as far as this one is concerned. */
   public boolean isReady() {
@@ -82,5 +91,6 @@ public final class KeyHolderNode implements AutoCloseable {
   @Override
   public void close() {
     server.close();
+    headers.close();
   }
 }

@@ -11,6 +11,7 @@ import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
 import org.nareva.config.Roster;
 import org.nareva.config.RosterState;
+import org.nareva.keyholder.checkpoint.ApprovedHeaders;
 import org.nareva.keyholder.checkpoint.HolderCheckpoint;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
@@ -41,6 +42,7 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
   private final KeyHolderState state;
   private final HolderCheckpoint checkpoint;
   private final RosterVoter voter;
+  final ApprovedHeaders headers;
   final DrainState drain = new DrainState(System::nanoTime);
   private final Consumer<KeyHolderEvent> listener;
 
@@ -53,6 +55,7 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
     voter = new RosterVoter(config, checkpoint);
     this.config = config;
     this.state = state;
+    headers = new ApprovedHeaders(checkpoint, config::getMembership);
     this.listener = listener;
   }
 
@@ -97,6 +100,7 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
         () -> {
           ByteString manifest = readManifest(request);
           Signed approval = state.approve(manifest);
+          headers.startStoring(manifest);
           listener.accept(new KeyHolderEvent.ManifestApproved(Hashes.compute(manifest)));
           return approval;
         });
@@ -109,6 +113,8 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
         ROUND_CALLERS,
         response,
         () -> {
+          // A site that loses its ledger must be able to find every release that was unmasked.
+          headers.storeManifest(state.getApprovedManifest(request.getManifestHash()));
           ShareSum sum = state.unmask(request.getManifestHash(), request.getApprovals());
           listener.accept(new KeyHolderEvent.ShareSumReleased(request.getManifestHash()));
           return sum;

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.nareva.config.FederationDirectory;
 import org.nareva.config.FederationFile;
@@ -18,6 +19,7 @@ import org.nareva.config.Provisioner;
 import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.config.Settings;
+import org.nareva.documents.HolderAnswers;
 import org.nareva.documents.RoundKeys;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.ShareSealing;
@@ -31,6 +33,7 @@ import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SignedVersion;
+import org.nareva.protocol.v1.SpendRequest;
 import org.nareva.protocol.v1.Version;
 import org.nareva.site.ledger.ReleaseTerms;
 
@@ -117,6 +120,18 @@ public final class TestFederation {
   List<Signed> createRoundKeys(long round) {
     return holders.stream()
         .map(holder -> RoundKeys.sign(holder, roster, round, roundKey.getPublicKey()))
+        .toList();
+  }
+
+  /** Returns the answers of 5 holders, of which only the first has {@code header}. */
+  List<Signed> createHolderAnswers(ByteString nonce, Optional<Signed> header) {
+    SpendRequest request = SpendRequest.newBuilder().setSiteId(SITE_ID).setNonce(nonce).build();
+    return holders.stream()
+        .limit(Roster.KEY_THRESHOLD)
+        .map(
+            holder ->
+                HolderAnswers.sign(
+                    holder, roster, request, header.filter(_ -> holder.equals(holders.getFirst()))))
         .toList();
   }
 
