@@ -33,10 +33,7 @@ public final class KeyHolderNode implements AutoCloseable {
   private final ApprovedHeaders headers;
   private final HolderCheckpoint checkpoint;
 
-  private KeyHolderNode(
-      RpcServer server,
-      KeyHolderService service,
-      HolderCheckpoint checkpoint) {
+  private KeyHolderNode(RpcServer server, KeyHolderService service, HolderCheckpoint checkpoint) {
     this.checkpoint = checkpoint;
     drain = service.drain;
     headers = service.headers;
@@ -54,7 +51,8 @@ public final class KeyHolderNode implements AutoCloseable {
     }
     var state = new KeyHolderState(config::getMembership, new SecureRandom());
     Path marker = FirstStartMarker.getFile(config.getFile());
-    List<CheckpointSection> sections = List.of(new HeaderSection(), new WatermarkSection(), new RosterVotes());
+    List<CheckpointSection> sections =
+        List.of(new HeaderSection(), new WatermarkSection(), new RosterVotes());
     var checkpoint =
         new HolderCheckpoint(
             new CheckpointFile(config.getDataDirectory()),
@@ -70,10 +68,8 @@ public final class KeyHolderNode implements AutoCloseable {
             new RosterService(config.getRosters(), DurableFiles::write, () -> {}),
             WatermarkSection.createService(checkpoint),
             new CheckpointService(checkpoint, () -> FirstStartMarker.deleteMarker(marker)));
-    return new KeyHolderNode(
-        RpcServer.start(config, services, interceptors), service, checkpoint);
+    return new KeyHolderNode(RpcServer.start(config, services, interceptors), service, checkpoint);
   }
-
 
   /** Returns whether the next holder may be restarted, as far as this one is concerned. */
   public boolean isReady() {
