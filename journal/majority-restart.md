@@ -31,6 +31,7 @@ So the store has one operation, and a claim, a reservation and a write are all t
 - **A leader without a quorum never stepped down** while its only peer refused its appends. It did not count as having lost the leader, so the restarted follower never claimed, and the first real run waited 4 minutes. The tests had restarted both survivors,
   or emptied a disk. `followerRestartsBesideLeaderWithoutQuorum` fails without the fix.
 - **An absent replica may have applied an entry that the new epoch dropped.** The model has no state machine, so it did not show this. Such a replica could have answered a read, since it waited only for an index. It now waits for the leader's term too, and stops at the conflict.
+- **A leader raised its term on its caller's thread.** The end of the term interrupted that thread during Ratis's write, which stopped the replica. It now uses a thread of its own.
 - **I expected the history check to become unnecessary.** It did not: a group still starts without the store if all replicas answer, so terms can repeat. Removing only its rules for formats 1 to 3 let an upgrade overwrite a majority's entries in two of its tests, so they stayed.
 
 ## Result

@@ -1,5 +1,15 @@
 package org.nareva.cli.federation;
 
+import org.nareva.protocol.v1.WatermarkRegistersGrpc;
+import org.nareva.protocol.v1.WatermarkRegister;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.transport.Refusals;
+import org.nareva.transport.Channels;
+import org.junit.jupiter.api.Test;
+import io.grpc.StatusRuntimeException;
+import io.grpc.ManagedChannel;
+import java.util.Optional;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
@@ -62,6 +72,41 @@ class GroupRestartTest {
 
       assertThat(federation.awaitResult(1).getSiteCount()).isEqualTo(8);
       assertThat(federation.getLatestVersion().getNumber()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void onlyTheTierBelowReachesRegister(@TempDir Path directory) throws Exception {
+    try (var federation = new InProcessFederation(directory, List.of(8), 1, 1)) {
+      federation.startNodes();
+      federation.awaitLeaderStatus(ReplicaStatus::getReady);
+      Map<String, String> callerIds =
+          Map.of("national-0", "region-0-replica-0", "keyholder-0", "national-0");
+      callerIds.forEach(
+          (serverId, admittedId) -> {
+            for (String id : List.of("operator", "region-0-replica-0", "national-0")) {
+              assertThat(findReadRefusal(federation, id, serverId))
+                  .as("%s at %s", id, serverId)
+                  .isEqualTo(id.equals(admittedId) ? Optional.empty() : Optional.of(Reason.UNAUTHORIZED));
+            }
+          });
+    }
+  }
+
+  private static Optional<Reason> findReadRefusal(
+      InProcessFederation federation, String callerId, String serverId) {
+    ManagedChannel channel =
+        Channels.open(
+            federation.directory.loadNode(callerId),
+            federation.roster.findMember(serverId).orElseThrow());
+    try {
+      WatermarkRegistersGrpc.newBlockingStub(channel)
+          .updateRegister(WatermarkRegister.getDefaultInstance());
+      return Optional.empty();
+    } catch (StatusRuntimeException e) {
+      return Optional.of(Refusals.find(e).orElseThrow(() -> e).getReason());
+    } finally {
+      channel.shutdownNow();
     }
   }
 }
