@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
@@ -49,6 +49,7 @@ public final class SiteFixture implements AutoCloseable {
 
   SiteFixture(TestFederation federation) {
     this.federation = federation;
+    region.keyHolders = nonce -> federation.createHolderAnswers(nonce, Optional.empty());
     dataDirectory = federation.site.getDataDirectory();
   }
 
@@ -73,10 +74,6 @@ public final class SiteFixture implements AutoCloseable {
 
   SiteNode getNode() {
     return node;
-  }
-
-  OptionalLong findPayableRound() {
-    return node.findPayableRound();
   }
 
   void stopSite() {

@@ -2,7 +2,6 @@ package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.nareva.cli.CommandResult.runCommand;
 
 import com.google.protobuf.ByteString;
@@ -16,17 +15,12 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.cli.CommandResult;
-import org.nareva.client.RosterWatcher;
 import org.nareva.config.EnrolmentRequest;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
@@ -71,19 +65,6 @@ class EnrolmentInputTest {
         "--root-public-key",
         rootPublicKey);
     return directory.resolve(id + ".request");
-  }
-
-  @Test
-  void installAppliesTheRulesOfSigning(@TempDir Path directory) throws IOException {
-    var forked = new Consortium(directory);
-    Path node = forked.getNode("north-site-0");
-    Consortium.runSuccessfully(
-        "enrol", "install", node, forked.signRoster("--revoke", "north-replica-0"));
-    forked.rosterFile = forked.signRoster("--revoke", "north-replica-1");
-    Path fork = forked.signRoster();
-
-    assertThat(runCommand("enrol", "install", node, fork).err())
-        .contains("2 replicas of group north change");
   }
 
   @Test
@@ -143,13 +124,18 @@ class EnrolmentInputTest {
   }
 
   @Test
-  void installRefusesAnOlderRosterAndOneWithOtherKeys() {
+  void installRefusesAnOlderRosterAndOneWithOtherKeys() throws IOException {
     Path node = consortium.getNode("north-site-3");
     assertThat(
             runCommand("enrol", "install", node, consortium.signRoster("--revoke", "north-site-3"))
                 .err())
         .contains("not those that the roster lists");
-    Consortium.runSuccessfully("enrol", "install", node, consortium.signRoster());
+    NodeConfig config = NodeConfig.load(node);
+    Roster second = config.readRoster(consortium.signRoster());
+    config
+        .getRosters()
+        .activateRoster(
+            Consortium.certifyRoster(consortium.directory, second), DurableFiles::write);
     assertThat(runCommand("enrol", "install", node, consortium.rosterFile).err())
         .contains("version 1 is not above version 2");
   }
@@ -160,8 +146,8 @@ class EnrolmentInputTest {
     ByteString first = config.getRoster().toBytes();
     ByteString second = ByteString.copyFrom(Files.readAllBytes(consortium.signRoster()));
 
-    assertThat(config.adoptRoster(second, DurableFiles::write)).isTrue();
-    assertThat(config.adoptRoster(first, DurableFiles::write)).isFalse();
+    assertThat(config.getRosters().activateCommitted(second, DurableFiles::write)).isTrue();
+    assertThat(config.getRosters().activateCommitted(first, DurableFiles::write)).isFalse();
     assertThat(consortium.directory.loadNode("north-site-4").getRoster().getVersion()).isEqualTo(2);
     Files.writeString(config.getDataDirectory().resolve("roster"), "damaged");
     assertThat(consortium.directory.loadNode("north-site-4").getRoster().getVersion()).isEqualTo(1);
@@ -206,30 +192,6 @@ class EnrolmentInputTest {
   }
 
   @Test
-  void runningReplicaAdoptsAnInstalledRosterOnlyAfterItsRound() throws Exception {
-    NodeConfig config = consortium.directory.loadNode("national-2");
-    Consortium.runSuccessfully(
-        "enrol", "install", consortium.getNode("national-2"), consortium.signRoster());
-    var versions = new LinkedBlockingQueue<Long>();
-    var checkCount = new AtomicInteger();
-    Supplier<OptionalLong> roundInProgress =
-        () -> {
-          versions.add(config.getRoster().getVersion());
-          return checkCount.incrementAndGet() == 1 ? OptionalLong.of(7) : OptionalLong.empty();
-        };
-    try (var _ = RosterWatcher.start(config, roundInProgress)) {
-      assertTimeoutPreemptively(
-          InProcessFederation.TIMEOUT,
-          () -> {
-            while (config.getRoster().getVersion() == 1) {
-              Thread.sleep(50);
-            }
-          });
-    }
-    assertThat(versions).containsExactly(1L, 1L);
-  }
-
-  @Test
   void oneRosterMovesAndRenewsASite() throws IOException {
     String id = "north-site-3";
     Path request =
@@ -254,18 +216,10 @@ class EnrolmentInputTest {
   @Test
   void signingNamesARevocationThatStopsRounds() {
     CommandResult result =
-        consortium.trySign(
-            consortium.createPath(),
-            "--revoke",
-            "north-site-0",
-            "north-site-1",
-            "keyholder-0",
-            "keyholder-1",
-            "keyholder-2");
+        consortium.trySign(consortium.createPath(), "--revoke", "north-site-0", "north-site-1");
 
     assertThat(result.status()).isZero();
-    assertThat(result.out())
-        .contains("Region north has 7 sites with keys", "Only 4 key holders have keys");
+    assertThat(result.out()).contains("Region north has 7 sites with keys");
   }
 
   @Test

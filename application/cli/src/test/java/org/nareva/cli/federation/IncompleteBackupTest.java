@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nareva.aggregator.ScriptedLeader;
 import org.nareva.aggregator.state.Derivations;
 import org.nareva.cli.CommandResult;
 import org.nareva.client.Blobs;
@@ -142,23 +143,15 @@ class IncompleteBackupTest {
     assertThat(runAudit()).contains("0 to 1 are verified").doesNotContain("lost");
   }
 
-  /** Makes the roster's payload unreadable for one attempt to publish it again. */
+  /** Makes the roster's payload unreadable for one read, which repairs it. */
   private void failReadOfRoster(Path data) throws Exception {
     byte[] roster = federation.roster.toBytes().toByteArray();
     Path file = data.resolve("payloads").resolve(BlobId.compute(roster).toFileName());
     waitUntil(() -> federation.getAggregator(NATIONAL_ID).getStatus().getLeader());
     Files.delete(file);
     Files.createSymbolicLink(file, data);
-    CommandResult result =
-        CommandResult.runCommand(
-            "roster",
-            "publish",
-            federation.directory.path(),
-            federation.directory.getRosterFile(),
-            "--timeout=3");
-    assertThat(result.status()).as("%s", result).isOne();
-    Files.deleteIfExists(file);
-    Files.write(file, roster);
+    var payloads = ScriptedLeader.getReplica(federation.getAggregator(NATIONAL_ID)).getPayloads();
+    assertThat(payloads.getVerified(BlobId.compute(roster))).hasBinaryContent(roster);
   }
 
   @Test

@@ -141,7 +141,10 @@ class KeyMetadataTest {
 
   private void signFirstRoster() throws IOException {
     var draft = new RosterDraft(root, null);
-    draft.setSettingsFile(Files.writeString(directory.path().resolve("f.toml"), "name = 'new'"));
+    draft.setSettingsFile(
+        Files.writeString(
+            directory.path().resolve("f.toml"),
+            "name = 'new'\nprivacy = { unit = 'hospital', planned_rounds = 100 }"));
     for (String id : listMemberIds()) {
       draft.addMember(requestRenewal(id));
     }
@@ -162,6 +165,7 @@ class KeyMetadataTest {
   /** Lists every member with only the fields of format 1. */
   private void removeKeyMetadata() throws IOException {
     var draft = new RosterDraft(root, directory.getRosterFile());
+    draft.declareEmergency(); // Every entry changes.
     for (Member each : directory.loadOperator().getRoster().getMembers()) {
       var member =
           new Member(

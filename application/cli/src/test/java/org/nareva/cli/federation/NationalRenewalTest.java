@@ -7,7 +7,6 @@ import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,7 +61,7 @@ class NationalRenewalTest {
     federation.startNode(NATIONAL_ID);
 
     NodeConfig config = federation.getStartedConfig(NATIONAL_ID);
-    try (var _ = RosterWatcher.start(config, OptionalLong::empty)) {
+    try (var _ = RosterWatcher.start(config)) {
       waitUntil(() -> federation.getAggregator(NATIONAL_ID).getStatus().getLatestVersion() == 1);
     }
     assertThat(config.getRoster().getVersion()).isEqualTo(2);

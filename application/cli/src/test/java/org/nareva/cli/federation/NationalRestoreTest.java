@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -137,7 +136,12 @@ class NationalRestoreTest {
     federation.stopNode("region-2-replica-0");
     publishModel(1);
     publishRoster("--remove", "region-2-site-8");
-    requireStoredRoster();
+    runSuccessfully(
+        "roster",
+        "publish",
+        federation.directory.path(),
+        directory.resolve("roster-2"),
+        "--timeout=120");
     publishModel(2);
     List<Version> served = readChain();
     awaitCopies(served, "region-0", "region-1");
@@ -204,6 +208,7 @@ class NationalRestoreTest {
       federation.stopNode(id);
       restoreData(id);
     }
+    federation.isMethodBlocked = "ClaimEpoch"::equals;
     startNationalGroup();
     for (Member replica : federation.roster.getReplicas(Roster.NATIONAL_GROUP)) {
       waitUntil(() -> fetchResource(replica.id(), "1/weights").statusCode() == 200);
@@ -217,7 +222,7 @@ class NationalRestoreTest {
               .resolve("payloads", Hashes.toHex(weights.getHash()) + "-" + weights.getSize()));
     }
     startNodes(regionalIds);
-
+    federation.isMethodBlocked = _ -> false;
     federation.awaitLeaderStatus(
         status -> status.getRecoveryProgress().contains("[national-2] may have the only copy"));
     startNodes("national-2");
@@ -402,21 +407,11 @@ class NationalRestoreTest {
     publishRoster("--replace", request);
     try (var _ = startRosterWatcher(regionalReplicaId)) {
       waitUntil(() -> federation.getStartedConfig(regionalReplicaId).getRoster().getVersion() == 2);
-      requireStoredRoster();
     }
   }
 
   private RosterWatcher startRosterWatcher(String id) {
-    return RosterWatcher.start(federation.getStartedConfig(id), OptionalLong::empty);
-  }
-
-  private void requireStoredRoster() {
-    runSuccessfully(
-        "roster",
-        "publish",
-        federation.directory.path(),
-        directory.resolve("roster-2"),
-        "--timeout=120");
+    return RosterWatcher.start(federation.getStartedConfig(id));
   }
 
   private void publishRoster(Object... changes) throws Exception {
@@ -426,7 +421,7 @@ class NationalRestoreTest {
         List.of("--root-key", federation.directory.getRootKeyFile()),
         List.of("--from", federation.directory.getRosterFile()),
         List.of(changes));
-    Consortium.publishWithoutRegions(federation.directory.path(), rosterFile);
+    runSuccessfully("roster", "publish", federation.directory.path(), rosterFile, "--timeout=120");
   }
 
   private static <Q, R> R callRegion(

@@ -7,6 +7,7 @@ import static org.nareva.cli.federation.InProcessFederation.TIMEOUT;
 import static org.nareva.cli.federation.InProcessFederation.copyDirectory;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +16,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +34,7 @@ import org.nareva.config.RootKey;
 import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.config.Settings;
+import org.nareva.keyholder.checkpoint.CheckpointFile;
 import org.nareva.privacy.Accountant;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.Hashes;
@@ -152,6 +153,7 @@ class SpendRecoveryTest {
     trainAndPause(siteIds);
     backUpData(List.of(NATIONAL_ID), "backup");
     trainAndPause(siteIds);
+    clearHolderHeaders();
 
     replaceData(
         Stream.of(regionNodeIds, otherIds, List.of(NATIONAL_ID)).flatMap(List::stream).toList(),
@@ -170,6 +172,27 @@ class SpendRecoveryTest {
     assertThat(runSuccessfully("ledger", node, "--csv")).contains(",assumed,");
     assertThat(runSuccessfully("privacy", "report", node)).contains("of the rho spent is assumed");
     assertThat(runSuccessfully("ledger", getNode(otherIds.getFirst()))).doesNotContain("assumed");
+  }
+
+  /** The later rounds are in no aggregator's data, and the key holders have restarted. */
+  @Test
+  void unmaskedReleasesSurviveTheRollbackOfEverySiteAndAggregator() throws Exception {
+    provisionFederation(List.of(8), LARGE_ROUND_COUNT, TIMEOUT);
+    List<String> ids = Stream.concat(regionNodeIds.stream(), Stream.of(NATIONAL_ID)).toList();
+    federation.startNodes();
+    trainAndPause(siteIds);
+    backUpData(ids, "backup");
+    trainAndPause(siteIds);
+    long expectedTotal = readLedger(siteIds.getFirst()).totalSpent();
+    stopNodes(federation.roster.getKeyHolders().stream().map(Member::id).toList());
+    federation.startKeyHolders();
+
+    replaceData(ids, "backup");
+
+    for (String id : siteIds) {
+      waitUntil(() -> readLedger(id).totalSpent() == expectedTotal);
+      assertExactSpend(id);
+    }
   }
 
   @Test
@@ -263,7 +286,7 @@ class SpendRecoveryTest {
     federation.startNode(wipedId);
     federation.startNode(reenrolledId);
     resolveDoubts(List.of(reenrolledId), "--accept-max-spend");
-    try (var _ = RosterWatcher.start(federation.getStartedConfig(runningId), OptionalLong::empty)) {
+    try (var _ = RosterWatcher.start(federation.getStartedConfig(runningId))) {
       trainAndPause(movedIds);
     }
 
@@ -299,6 +322,7 @@ class SpendRecoveryTest {
     federation.startNodes();
     trainAndPause(siteIds);
     installBudget(8, 10 * LARGE_ROUND_COUNT);
+    clearHolderHeaders();
 
     replaceData(Stream.concat(regionNodeIds.stream(), Stream.of(NATIONAL_ID)).toList(), "absent");
     resolveDoubts(siteIds, "--accept-max-spend");
@@ -364,6 +388,15 @@ class SpendRecoveryTest {
           .filteredOn(site -> site.id().equals(id))
           .map(SiteStatus::epsilonSpent)
           .containsExactly(expectedEpsilon);
+    }
+  }
+
+  /** Leaves the key holders without the releases so far, as if none had been unmasked. */
+  private void clearHolderHeaders() throws Exception {
+    for (Member holder : federation.roster.getKeyHolders()) {
+      federation.stopNode(holder.id());
+      new CheckpointFile(getData(holder.id())).putAll(Map.of("section/headers", ByteString.EMPTY));
+      federation.startNode(holder.id());
     }
   }
 
