@@ -1,29 +1,29 @@
 package org.nareva.cli.federation;
 
-import org.nareva.protocol.v1.WatermarkRegistersGrpc;
-import org.nareva.protocol.v1.WatermarkRegister;
-import org.nareva.protocol.v1.Reason;
-import org.nareva.transport.Refusals;
-import org.nareva.transport.Channels;
-import org.junit.jupiter.api.Test;
-import io.grpc.StatusRuntimeException;
-import io.grpc.ManagedChannel;
-import java.util.Optional;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.config.Member;
+import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaStatus;
+import org.nareva.protocol.v1.WatermarkRegister;
+import org.nareva.protocol.v1.WatermarkRegistersGrpc;
 import org.nareva.storage.DurableFiles;
+import org.nareva.transport.Channels;
+import org.nareva.transport.Refusals;
 
 /** One of 3 replicas is down, and the other two stop after a paid round's last acceptance. */
 class GroupRestartTest {
@@ -87,7 +87,8 @@ class GroupRestartTest {
             for (String id : List.of("operator", "region-0-replica-0", "national-0")) {
               assertThat(findReadRefusal(federation, id, serverId))
                   .as("%s at %s", id, serverId)
-                  .isEqualTo(id.equals(admittedId) ? Optional.empty() : Optional.of(Reason.UNAUTHORIZED));
+                  .isEqualTo(
+                      id.equals(admittedId) ? Optional.empty() : Optional.of(Reason.UNAUTHORIZED));
             }
           });
     }
