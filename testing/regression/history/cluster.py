@@ -174,6 +174,7 @@ class Cluster:
         region_count=3,
         unit="hospital",
         site_process_sizes=(1, 2, 7),
+        min_training_duration_ms=1500,
         java_options="-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=4",
     ):
         self.work, self.product, self.executable = work, product, product / "bin" / "nareva"
@@ -228,7 +229,7 @@ environment = {{ SLOT_COUNT = "{SLOT_COUNT}", ROUND_WINDOW = "{ROUND_WINDOW}", S
         for index, site in enumerate(self.sites):
             # Different durations spread the uploads, so that faults occur while the lists are partial.
             with open(self.root / "nodes" / site / "policy.toml", "a+") as file:
-                file.write(f'training_duration = "{1500 + index * 370 % 1000}ms"\n')
+                file.write(f'training_duration = "{min_training_duration_ms + index * 370 % 1000}ms"\n')
                 file.seek(0)
                 if unit == "patient" and not re.search("^trust_trainer_clipping", file.read(), re.MULTILINE):
                     file.write("trust_trainer_clipping = true\n")

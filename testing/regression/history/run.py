@@ -18,6 +18,8 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 import faults
+import grant_scenarios  # noqa: F401  (registers its scenario)
+import quorum_scenarios  # noqa: F401  (registers its scenarios)
 import scenarios
 from cluster import Cluster, enter_network_namespace, wait_until
 from observe import Observer
