@@ -213,10 +213,13 @@ def fail_key_holder_disks(cluster, rng):
         for node in nodes:
             if send_request(get_metrics_port(cluster, node), "/readyz", 2)[0] == 200:
                 cluster.record("problem", rule="O10 ready_with_failed_disk", detail=node.name)
-        cluster.run_command("status", cluster.root)
+        if "Healthy" in cluster.run_command("status", cluster.root)[1]:
+            cluster.record("problem", rule="O10 ready_with_failed_disk", detail="status")
         for node in nodes:
             node.data.unlink()
             node.data.with_name("data.detached").rename(node.data)
+        for node in nodes:
+            start_key_holder(cluster, node)  # It still runs, so this only waits until it is ready again.
     return is_recovered
 
 

@@ -86,7 +86,7 @@ public final class KeyHolderNode implements AutoCloseable {
 
   /** Returns whether the next holder may be restarted, as far as this one is concerned. */
   public boolean isReady() {
-    return drain.isReady() && (checkpoint.isReady() || checkpoint.isFirstStart());
+    return drain.isReady() && (checkpoint.isReady() || checkpoint.isFirstStart()) && checkpoint.isWritable();
   }
 
   /** Issues no further key, and waits until {@link #close} would waste no release. */

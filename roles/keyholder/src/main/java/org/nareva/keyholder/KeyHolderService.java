@@ -132,7 +132,7 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
         "GetStatus",
         STATUS_CALLERS,
         response,
-        () -> state.getStatus().toBuilder().setIsEmpty(!checkpoint.isReady()).build());
+        () -> state.getStatus().toBuilder().setIsEmpty(!checkpoint.isReady()).setHasFailedDisk(!checkpoint.isWritable()).build());
   }
 
   @Override

@@ -77,7 +77,7 @@ public record NodeStatuses(
   }
 
   /**
-   * Returns the current key holders that have their checkpoint and answer the national leader, by
+   * Returns the current key holders that have their checkpoint, can write it and answer the national leader, by
    * id.
    */
   public Map<String, KeyHolderStatus> getUsableHolders() {
@@ -85,6 +85,6 @@ public record NodeStatuses(
         getNewest(Roster.NATIONAL_GROUP).getDetails().getUnreachableHoldersList();
     return Maps.filterEntries(
         getCurrentHolders(),
-        entry -> !unreachableIds.contains(entry.getKey()) && !entry.getValue().getIsEmpty());
+        entry -> !unreachableIds.contains(entry.getKey()) && !entry.getValue().getIsEmpty() && !entry.getValue().getHasFailedDisk());
   }
 }

@@ -231,6 +231,23 @@ class FederationStatusTest {
   }
 
   @Test
+  void holderWithAFailedDiskIsNamedAndDoesNotCount() {
+    for (String id : List.of("keyholder-5", "keyholder-6")) {
+      holders.put(id, holders.get(id).toBuilder().setHasFailedDisk(true).build());
+    }
+
+    assertThat(createStatus().keyHolders())
+        .filteredOn(Holder::safeToRestart)
+        .map(Holder::state)
+        .containsExactly("disk failed", "disk failed");
+    assertThat(createStatus().problems())
+        .map(Problem::summary)
+        .filteredOn(summary -> summary.contains("keyholder-5"))
+        .containsExactly(
+            "The checkpoint cannot be written at 2 key holders: keyholder-5, keyholder-6.");
+  }
+
+  @Test
   void onlyReplicaOfGroupIsNeverSafe() {
     assertThat(createStatus().groups().getLast().replicas())
         .map(Replica::safeToRestart)

@@ -32,6 +32,8 @@ public final class CheckpointFile implements CheckpointStore {
   /** The bytes that may be appended before a rewrite. 0 while the file's end is in doubt. */
   private long appendableSize;
 
+  private volatile boolean hasFailedWrite;
+
   /** Reads the file in {@code dataDirectory}, if there is one. */
   public CheckpointFile(Path dataDirectory) throws IOException {
     file = dataDirectory.resolve(FILE_NAME);
@@ -65,10 +67,25 @@ public final class CheckpointFile implements CheckpointStore {
         }
       }
     } catch (IOException e) {
+      hasFailedWrite = true;
       throw new RefusedException(Reason.STORAGE_FAILURE, "cannot write " + file + ": " + e);
     }
     appendableSize = remainingSize;
+    hasFailedWrite = false;
     entries.putAll(changes);
+  }
+
+  /** Retries after a failure, since a paused federation causes no further write. */
+  @Override
+  public boolean isWritable() {
+    try {
+      if (hasFailedWrite) {
+        putAll(Map.of());
+      }
+      return true;
+    } catch (RefusedException _) {
+      return false;
+    }
   }
 
   /** Returns the bytes that may be appended afterwards. */

@@ -14,4 +14,9 @@ public interface CheckpointStore {
    * @throws org.nareva.protocol.RefusedException STORAGE_FAILURE if they may not be
    */
   void putAll(Map<String, ByteString> entries);
+
+  /** Returns false from a failed write until one succeeds. It may try one itself. */
+  default boolean isWritable() {
+    return true;
+  }
 }

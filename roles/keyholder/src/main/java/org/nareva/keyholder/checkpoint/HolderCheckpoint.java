@@ -94,6 +94,11 @@ public final class HolderCheckpoint implements CheckpointHolder {
     return isFirstStart && !isReady();
   }
 
+  /** Returns false while a failed disk keeps this holder from voting and from issuing keys. */
+  public boolean isWritable() {
+    return store.isWritable();
+  }
+
   /** Precedes the issue of a key, so that a restored national group can skip that round. */
   public void recordKeyRound(long round) {
     if (round > state.getKeyRound()) {

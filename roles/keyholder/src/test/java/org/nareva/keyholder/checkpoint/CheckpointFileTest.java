@@ -82,6 +82,24 @@ class CheckpointFileTest {
     assertThat(new CheckpointFile(directory).get("key")).isEqualTo(FIRST);
   }
 
+  @Test
+  void isUnwritableFromAFailedWriteUntilTheRepair() throws IOException {
+    var store = new CheckpointFile(directory);
+    store.putAll(Map.of("key", FIRST));
+    assertThat(store.isWritable()).isTrue();
+    Files.delete(getFile());
+    Path obstacle = Files.createDirectories(getFile().resolve("obstacle"));
+
+    assertThatThrownBy(() -> store.putAll(Map.of("key", SECOND)))
+        .hasMessageContaining("STORAGE_FAILURE");
+    assertThat(store.isWritable()).isFalse();
+    Files.delete(obstacle);
+    Files.delete(getFile());
+
+    assertThat(store.isWritable()).isTrue();
+    assertThat(new CheckpointFile(directory).get("key")).isEqualTo(FIRST);
+  }
+
   /** Returns the size of the first frame. */
   private int writeTwoFrames() throws IOException {
     var store = new CheckpointFile(directory);

@@ -313,7 +313,7 @@ public record FederationStatus(
     String fault =
         !replies.getCurrentHolders().containsKey(id)
             ? "old roster"
-            : status.getIsEmpty() ? "empty" : "isolated";
+            : status.getHasFailedDisk() ? "disk failed" : status.getIsEmpty() ? "empty" : "isolated";
     return new Holder(
         id,
         usableHolders.containsKey(id) ? state : fault,

@@ -131,6 +131,14 @@ final class ProblemFinder {
         "Roster %d has not reached".formatted(national.getRosterVersion()),
         "key holder",
         "Each issues no key until then. If this lasts, run 'nareva enrol install' there.");
+    Set<String> failedDiskIds =
+        Maps.filterValues(replies.holders(), KeyHolderStatus::getHasFailedDisk).keySet();
+    addProblem(
+        lacksHolders ? CRITICAL : WARNING,
+        failedDiskIds.stream().sorted(),
+        "The checkpoint cannot be written at",
+        "key holder",
+        "A round needs %d. Repair the data directory of each.".formatted(Roster.KEY_THRESHOLD));
     Set<String> emptyIds =
         Maps.filterValues(replies.holders(), KeyHolderStatus::getIsEmpty).keySet();
     addProblem(
@@ -144,7 +152,7 @@ final class ProblemFinder {
         lacksHolders ? CRITICAL : WARNING,
         Sets.difference(replies.getCurrentHolders().keySet(), replies.getUsableHolders().keySet())
             .stream()
-            .filter(id -> !emptyIds.contains(id))
+            .filter(id -> !emptyIds.contains(id) && !failedDiskIds.contains(id))
             .sorted(),
         "The national leader gets no answer from",
         "key holder",
