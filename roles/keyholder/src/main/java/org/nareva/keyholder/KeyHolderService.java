@@ -3,13 +3,14 @@ package org.nareva.keyholder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.stub.StreamObserver;
-import java.io.IOException;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
+import org.nareva.config.Roster;
+import org.nareva.config.RosterState;
 import org.nareva.keyholder.checkpoint.ApprovedHeaders;
 import org.nareva.keyholder.checkpoint.HolderCheckpoint;
 import org.nareva.protocol.Hashes;
@@ -22,14 +23,14 @@ import org.nareva.protocol.v1.KeyUsageReply;
 import org.nareva.protocol.v1.KeyUsageReport;
 import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.Reason;
-import org.nareva.protocol.v1.RosterFile;
+import org.nareva.protocol.v1.RosterVote;
+import org.nareva.protocol.v1.RosterVoteRequest;
 import org.nareva.protocol.v1.RoundKeyRequest;
 import org.nareva.protocol.v1.ShareDelivery;
 import org.nareva.protocol.v1.ShareDeliveryReply;
 import org.nareva.protocol.v1.ShareSum;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.UnmaskRequest;
-import org.nareva.storage.DurableFiles;
 import org.nareva.transport.Callers;
 
 /** Authorizes each call, passes it to the state machine and reports the outcome. */
@@ -40,6 +41,7 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
   private final NodeConfig config;
   private final KeyHolderState state;
   private final HolderCheckpoint checkpoint;
+  private final RosterVoter voter;
   final ApprovedHeaders headers;
   final DrainState drain = new DrainState(System::nanoTime);
   private final Consumer<KeyHolderEvent> listener;
@@ -50,6 +52,7 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
       HolderCheckpoint checkpoint,
       Consumer<KeyHolderEvent> listener) {
     this.checkpoint = checkpoint;
+    voter = new RosterVoter(config, checkpoint);
     this.config = config;
     this.state = state;
     headers = new ApprovedHeaders(checkpoint, config::getMembership);
@@ -64,6 +67,7 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
         response,
         () -> {
           requireRosterVersion(request.getRosterVersion());
+          requireNoPendingRevocation(request.getRound());
           drain.admitKeyRequest(request.getRound());
           checkpoint.recordKeyRound(request.getRound());
           Signed key = state.getRoundKey(request.getRound());
@@ -136,22 +140,15 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
   }
 
   @Override
-  public void setRoster(RosterFile request, StreamObserver<KeyHolderStatus> response) {
+  public void signRoster(RosterVoteRequest request, StreamObserver<RosterVote> response) {
     handleCall(
-        "SetRoster",
-        ROUND_CALLERS,
+        "SignRoster",
+        STATUS_CALLERS,
         response,
-        () -> {
-          try {
-            config.adoptRoster(
-                request.getContent(), request.getPublishedHash(), DurableFiles::write);
-          } catch (IllegalArgumentException e) {
-            throw new RefusedException(Reason.MALFORMED, String.valueOf(e.getMessage()));
-          } catch (IOException e) {
-            throw new RefusedException(Reason.STORAGE_FAILURE, "cannot store the roster: " + e);
-          }
-          return state.getStatus();
-        });
+        () ->
+            RosterVote.newBuilder()
+                .setSignature(voter.signRoster(request.getContent(), Callers.getCaller()))
+                .build());
   }
 
   private ByteString readManifest(ApproveRequest request) {
@@ -161,6 +158,19 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
           : state.expandManifest(Manifest.parseFrom(request.getManifest()), request.getFullHash());
     } catch (InvalidProtocolBufferException e) {
       throw new RefusedException(Reason.MALFORMED, "the manifest is invalid: " + e.getMessage());
+    }
+  }
+
+  /** Aggregators that never activate a roster must not keep its revoked members in new rounds. */
+  private void requireNoPendingRevocation(long round) {
+    RosterState rosters = config.getRosters().getState();
+    Roster published = rosters.published().roster();
+    if (round > state.getStatus().getRound()
+        && published.getRevocations().size() > rosters.active().roster().getRevocations().size()) {
+      throw new RefusedException(
+          Reason.ROUND_NOT_READY,
+          "round %d needs roster %d, which revokes a member"
+              .formatted(round, published.getVersion()));
     }
   }
 

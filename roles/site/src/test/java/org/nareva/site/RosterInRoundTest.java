@@ -27,7 +27,7 @@ class RosterInRoundTest {
       fixture.trainingDuration = Duration.ofSeconds(3);
       fixture.trainer =
           (model, _) -> {
-            fixture.federation.site.adoptRoster(roster, DurableFiles::write);
+            fixture.federation.site.getRosters().activateCommitted(roster, DurableFiles::write);
             return new float[model.length];
           };
       fixture.startSite();
@@ -35,27 +35,6 @@ class RosterInRoundTest {
 
       assertThat(fixture.awaitOutcome()).isInstanceOf(SiteEvent.Declined.class);
       assertThat(fixture.readLedger()).isEmpty();
-    }
-  }
-
-  @Test
-  void installedRosterWaitsOnlyForAnUndeliveredRelease() throws Exception {
-    try (var fixture = new SiteFixture(directory, 3000, Duration.ofMinutes(1))) {
-      fixture.crashPoint = SiteEvent.Recorded.class;
-      fixture.startSite();
-      assertThat(fixture.findPayableRound()).isEmpty();
-
-      fixture.publishView(1, Phase.PHASE_COLLECTING);
-      fixture.awaitEvent(SiteEvent.Recorded.class);
-      while (fixture.findPayableRound().isEmpty()) {
-        Thread.sleep(10); // Until the region has answered a heartbeat.
-      }
-      assertThat(fixture.findPayableRound()).hasValue(1);
-
-      fixture.publishView(1, Phase.PHASE_ENDED);
-      while (fixture.findPayableRound().isPresent()) {
-        Thread.sleep(10);
-      }
     }
   }
 }

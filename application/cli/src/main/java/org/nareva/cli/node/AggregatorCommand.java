@@ -3,14 +3,11 @@ package org.nareva.cli.node;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.OptionalLong;
 import org.nareva.aggregator.AggregatorNode;
 import org.nareva.aggregator.AggregatorOptions;
 import org.nareva.config.NodeConfig;
 import org.nareva.monitoring.EventLogs;
 import org.nareva.monitoring.Monitor;
-import org.nareva.protocol.v1.Phase;
-import org.nareva.protocol.v1.RoundView;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -21,22 +18,6 @@ final class AggregatorCommand extends NodeCommand {
   @Parameters(paramLabel = "NODE", description = "The replica's directory or node.toml.")
   Path path;
 
-  private AggregatorNode node;
-
-  @Override
-  OptionalLong findRoundInProgress(NodeConfig config) {
-    RoundView view = node.getStatus().getView();
-    return view.getRound() > 0 && view.getPhase() != Phase.PHASE_ENDED
-        ? OptionalLong.of(view.getRound())
-        : OptionalLong.empty();
-  }
-
-  @Override
-  boolean hasLeader() {
-    var status = node.getStatus();
-    return status.getLeader() || (status.getReady() && !status.getIsolated());
-  }
-
   @Override
   void startNodes(Monitor monitor) throws IOException {
     NodeConfig config = loadConfig(path, "aggregator");
@@ -46,7 +27,7 @@ final class AggregatorCommand extends NodeCommand {
             EventLogs.createAggregatorListener(id)
                 .andThen(monitor.createAggregatorListener(config)),
             List.of());
-    node = registerResource(AggregatorNode.start(config, options));
+    AggregatorNode node = registerResource(AggregatorNode.start(config, options));
     exitOnFailure(node.getTermination());
     monitor.addAggregator(config, node);
     EventLogs.getLogger(id)

@@ -46,6 +46,7 @@ import org.nareva.config.NodeDirectory;
 import org.nareva.config.Role;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.CertifiedRosterFile;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaStatus;
@@ -320,7 +321,14 @@ class EnrolmentTest {
       assertThatThrownBy(
               () ->
                   client.control(
-                      ControlRequest.newBuilder().setPublishRoster(foreign).build(), TIMEOUT))
+                      ControlRequest.newBuilder()
+                          .setPublishRoster(
+                              CertifiedRosterFile.newBuilder()
+                                  .setContent(foreign)
+                                  .build()
+                                  .toByteString())
+                          .build(),
+                      TIMEOUT))
           .hasMessageContaining("not signed by root_public_key");
     }
   }

@@ -16,7 +16,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -287,7 +286,7 @@ class SpendRecoveryTest {
     federation.startNode(wipedId);
     federation.startNode(reenrolledId);
     resolveDoubts(List.of(reenrolledId), "--accept-max-spend");
-    try (var _ = RosterWatcher.start(federation.getStartedConfig(runningId), OptionalLong::empty)) {
+    try (var _ = RosterWatcher.start(federation.getStartedConfig(runningId))) {
       trainAndPause(movedIds);
     }
 
