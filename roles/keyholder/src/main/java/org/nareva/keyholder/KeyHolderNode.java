@@ -73,7 +73,9 @@ public final class KeyHolderNode implements AutoCloseable {
 
   /** Returns whether the next holder may be restarted, as far as this one is concerned. */
   public boolean isReady() {
-    return drain.isReady() && (checkpoint.isReady() || checkpoint.isFirstStart()) && checkpoint.isWritable();
+    return drain.isReady()
+        && (checkpoint.isReady() || checkpoint.isFirstStart())
+        && checkpoint.isWritable();
   }
 
   /** Issues no further key, and waits until {@link #close} would waste no release. */

@@ -136,7 +136,11 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
         "GetStatus",
         STATUS_CALLERS,
         response,
-        () -> state.getStatus().toBuilder().setIsEmpty(!checkpoint.isReady()).setHasFailedDisk(!checkpoint.isWritable()).build());
+        () ->
+            state.getStatus().toBuilder()
+                .setIsEmpty(!checkpoint.isReady())
+                .setHasFailedDisk(!checkpoint.isWritable())
+                .build());
   }
 
   @Override

@@ -77,14 +77,17 @@ public record NodeStatuses(
   }
 
   /**
-   * Returns the current key holders that have their checkpoint, can write it and answer the national leader, by
-   * id.
+   * Returns the current key holders that have their checkpoint, can write it and answer the
+   * national leader, by id.
    */
   public Map<String, KeyHolderStatus> getUsableHolders() {
     List<String> unreachableIds =
         getNewest(Roster.NATIONAL_GROUP).getDetails().getUnreachableHoldersList();
     return Maps.filterEntries(
         getCurrentHolders(),
-        entry -> !unreachableIds.contains(entry.getKey()) && !entry.getValue().getIsEmpty() && !entry.getValue().getHasFailedDisk());
+        entry ->
+            !unreachableIds.contains(entry.getKey())
+                && !entry.getValue().getIsEmpty()
+                && !entry.getValue().getHasFailedDisk());
   }
 }

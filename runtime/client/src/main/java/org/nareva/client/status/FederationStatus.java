@@ -313,7 +313,9 @@ public record FederationStatus(
     String fault =
         !replies.getCurrentHolders().containsKey(id)
             ? "old roster"
-            : status.getHasFailedDisk() ? "disk failed" : status.getIsEmpty() ? "empty" : "isolated";
+            : status.getHasFailedDisk()
+                ? "disk failed"
+                : status.getIsEmpty() ? "empty" : "isolated";
     return new Holder(
         id,
         usableHolders.containsKey(id) ? state : fault,
