@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
@@ -75,10 +74,6 @@ public final class SiteFixture implements AutoCloseable {
 
   SiteNode getNode() {
     return node;
-  }
-
-  OptionalLong findPayableRound() {
-    return node.findPayableRound();
   }
 
   void stopSite() {

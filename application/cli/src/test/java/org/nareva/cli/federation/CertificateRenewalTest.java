@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -24,13 +23,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.cli.CommandResult;
 import org.nareva.client.RosterWatcher;
+import org.nareva.config.CertifiedRoster;
 import org.nareva.config.EnrolmentRequest;
 import org.nareva.config.Member;
-import org.nareva.config.NodeConfig;
 import org.nareva.config.NodeDirectory;
 import org.nareva.config.Role;
 import org.nareva.config.RootKey;
 import org.nareva.config.RosterDraft;
+import org.nareva.storage.DurableFiles;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -84,7 +84,6 @@ class CertificateRenewalTest {
 
     consortium.publishRoster("--replace", renewKeys(listIds(_ -> true), computeExpiry(31)));
     long version = consortium.readRoster().getVersion();
-    awaitConfigs(config -> config.getRoster().getVersion() == version);
     // The operator has run no command since its certificate was replaced.
     runSuccessfully("model", "get", operator, "--timeout=120", "-o", path.resolve("model"));
     assertThat(awaitTraining().get("expiring_certificates")).isEmpty();
@@ -114,9 +113,7 @@ class CertificateRenewalTest {
     List<String> ids = new ArrayList<>(listIds(member -> member.role() == Role.REGION));
     ids.addAll(List.of("keyholder-0", "keyholder-1", "keyholder-2", "north-site-1"));
     pauseTraining();
-    Path roster = signExpiredCertificates(ids);
-    Consortium.publishWithoutRegions(operator, roster);
-    installRoster(ids);
+    expireCertificates(ids);
 
     JsonNode status = awaitStatus(each -> listServerIds(each, "expired").size() == 6);
     assertThat(status.findParents("safe_to_restart"))
@@ -134,15 +131,8 @@ class CertificateRenewalTest {
   }
 
   @Test
-  void expiredOperatorCallsNoServerDownOrSafeAndIsRenewedThroughANationalReplica()
-      throws Exception {
-    runSuccessfully(
-        "roster",
-        "publish",
-        operator,
-        signExpiredCertificates(List.of("operator")),
-        "--timeout=120");
-    installRoster(List.of("operator"));
+  void expiredOperatorCallsNoServerDownOrSafeAndIsRenewedByAnEmergencyRoster() throws Exception {
+    expireCertificates(List.of("operator"));
 
     JsonNode status = runCommand("status", operator, "--json").parseJson();
     assertThat(status.findValuesAsString("state"))
@@ -151,27 +141,22 @@ class CertificateRenewalTest {
     assertThat(status.findValuesAsString("safe_to_restart")).containsOnly("false");
     String message = "the certificate of operator expired at " + PAST_EXPIRY;
     assertThat(runCommand("status", operator).out()).contains(message).doesNotContain("down");
-    assertThat(runCommand("pause", operator).err()).contains(message, "enrol install");
+    assertThat(runCommand("pause", operator).err()).contains(message, "--emergency");
     assertThat(
             runCommand("model", "get", operator, "--timeout=3", "-o", path.resolve("model")).err())
         .contains(message);
 
-    consortium.rosterFile =
-        consortium.signRoster("--replace", renewKeys(List.of("operator"), computeExpiry(100)));
-    installRoster(List.of("national-1"));
+    consortium.publishRoster(
+        "--emergency", "--replace", renewKeys(List.of("operator"), computeExpiry(100)));
     awaitTraining();
   }
 
   @Test
   void federationWhoseCertificatesHaveAllExpiredIsRenewed() throws Exception {
     List<String> ids = listIds(_ -> true);
-    signExpiredCertificates(ids);
-    installRoster(ids);
-    awaitConfigs(config -> config.getCertificateExpiry().time().equals(PAST_EXPIRY));
+    expireCertificates(ids);
 
-    consortium.rosterFile = consortium.signRoster("--replace", renewKeys(ids, computeExpiry(100)));
-    installRoster(List.of("national-2"));
-    installRoster(listIds(member -> member.role() == Role.KEY_HOLDER));
+    consortium.publishRoster("--emergency", "--replace", renewKeys(ids, computeExpiry(100)));
     awaitTraining();
   }
 
@@ -184,9 +169,20 @@ class CertificateRenewalTest {
                 && status.at("/groups/0/phase").asString().equals("ended"));
   }
 
+  /** Activates the roster on every node, since one with expired keys could not fetch it. */
+  private static void expireCertificates(List<String> ids) throws Exception {
+    var _ = signExpiredCertificates(ids);
+    CertifiedRoster roster =
+        Consortium.certifyRoster(consortium.directory, consortium.readRoster());
+    consortium.directory.loadOperator().getRosters().activateRoster(roster, DurableFiles::write);
+    for (String id : WATCHERS.keySet()) {
+      federation.getStartedConfig(id).getRosters().activateRoster(roster, DurableFiles::write);
+    }
+  }
+
   private static void startNode(String id) throws IOException {
     federation.startNode(id);
-    WATCHERS.put(id, RosterWatcher.start(federation.getStartedConfig(id), OptionalLong::empty));
+    WATCHERS.put(id, RosterWatcher.start(federation.getStartedConfig(id)));
   }
 
   private static List<String> listIds(Predicate<Member> filter) {
@@ -253,12 +249,6 @@ class CertificateRenewalTest {
         .filter(server -> server.get("state").asString().equals(state))
         .map(server -> server.get("id").asString())
         .toList();
-  }
-
-  private static void awaitConfigs(Predicate<NodeConfig> condition) throws Exception {
-    waitUntil(
-        () -> WATCHERS.keySet().stream().map(federation::getStartedConfig),
-        configs -> configs.allMatch(condition));
   }
 
   private static JsonNode awaitStatus(Predicate<JsonNode> condition) throws Exception {
