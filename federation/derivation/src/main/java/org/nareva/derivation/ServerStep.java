@@ -150,7 +150,8 @@ public final class ServerStep {
     if (!CalibratedOptimizer.ownsState(previousState)) {
       return new ServerOptimizer(settings.serverRate()).applyStep(previousState, step);
     }
-    CalibratedOptimizer optimizer = settings.createCalibratedOptimizer(settings.budget().plannedRounds());
+    CalibratedOptimizer optimizer =
+        settings.createCalibratedOptimizer(settings.budget().plannedRounds());
     if (mechanism == RoundSpec.HOSPITAL_MECHANISM) {
       return optimizer.applyStep(previousState, step, turnout);
     }
@@ -184,7 +185,9 @@ public final class ServerStep {
   static long countRemainingRounds(Settings settings, RoundSpec spec, List<Header> headers) {
     long roundCount = countAffordableRounds(settings, spec, headers, spec.getCalibration().floor());
     int mechanism = spec.getMessage().getMechanism();
-    if (roundCount > 0 || mechanism < RoundSpec.EVALUATION_MECHANISM || mechanism == RoundSpec.HOSPITAL_MECHANISM) {
+    if (roundCount > 0
+        || mechanism < RoundSpec.EVALUATION_MECHANISM
+        || mechanism == RoundSpec.HOSPITAL_MECHANISM) {
       return roundCount;
     }
     // Sites that missed rounds continue under a lower floor, so the final model is a later one.

@@ -21,10 +21,10 @@ import org.nareva.tensors.InvalidTensorFileException;
  * Format 2 of the {@link TrainingCopy}.
  *
  * <p>Little-endian: 8 magic bytes; the dimension as I32; the quantization step as F32; the {@link
- * InterceptQuery}'s share and scale as F64, or zero and a {@link SlopeQuery}'s candidate, or two zeros; the number of exact values as I32; the
- * exact values as F32; and a {@link HuffmanEncoder} stream with a 4-bit code for each weight, low
- * bits first. A code is a multiple of the step from -7 to 7 in two's complement, or -8 for the next
- * exact value.
+ * InterceptQuery}'s share and scale as F64, or zero and a {@link SlopeQuery}'s candidate, or two
+ * zeros; the number of exact values as I32; the exact values as F32; and a {@link HuffmanEncoder}
+ * stream with a 4-bit code for each weight, low bits first. A code is a multiple of the step from
+ * -7 to 7 in two's complement, or -8 for the next exact value.
  */
 final class QuantizedCopy {
   static final String MAGIC = "NAREVAC2";
@@ -57,7 +57,8 @@ final class QuantizedCopy {
     }
     byte[] compressed = HuffmanEncoder.encodeBytes(codes);
     Optional<SlopeQuery> slopeQuery = SlopeQuery.findIn(model);
-    Optional<InterceptQuery> query = slopeQuery.isPresent() ? Optional.empty() : InterceptQuery.findIn(model);
+    Optional<InterceptQuery> query =
+        slopeQuery.isPresent() ? Optional.empty() : InterceptQuery.findIn(model);
     int exactCount = isExact.cardinality();
     ByteBuffer output =
         ByteBuffer.allocate(
@@ -67,7 +68,11 @@ final class QuantizedCopy {
             .putInt(weights.length)
             .putFloat(step)
             .putDouble(query.map(InterceptQuery::share).orElse(0.0))
-            .putDouble(query.map(InterceptQuery::scale).or(() -> slopeQuery.map(SlopeQuery::candidate)).orElse(0.0))
+            .putDouble(
+                query
+                    .map(InterceptQuery::scale)
+                    .or(() -> slopeQuery.map(SlopeQuery::candidate))
+                    .orElse(0.0))
             .putInt(exactCount);
     isExact.stream().forEach(index -> output.putFloat(weights[index]));
     return output.put(compressed).array();

@@ -22,7 +22,8 @@ import org.nareva.tensors.TensorLayout;
  *
  * <p>The features' weights come from the running sum of the updates ({@link FeatureProgress}). The
  * intercept is estimated separately ({@link InterceptFilter}) from coordinate 0, in which each site
- * answers the model's {@link InterceptQuery}. A {@link SlopeSearch} rescales the last versions. journal/risk-calibration.md derives the constants.
+ * answers the model's {@link InterceptQuery}. A {@link SlopeSearch} rescales the last versions.
+ * journal/risk-calibration.md derives the constants.
  *
  * <p>The step is reproducible bit for bit: it uses IEEE 754 arithmetic and {@link StrictMath} only.
  * Audits repeat it, so a change to it or to any of its constants needs a new mechanism version.
@@ -92,7 +93,7 @@ public final class CalibratedOptimizer {
         FeatureProgress.INITIAL,
         new InterceptFilter(List.of()),
         InterceptSchedule.FIRST_QUERY,
- SlopeSearch.IDLE);
+        SlopeSearch.IDLE);
   }
 
   /** Returns whether {@code state} is this optimizer's, and not a {@link ServerOptimizer}'s. */
@@ -108,7 +109,9 @@ public final class CalibratedOptimizer {
   /** Returns the standard deviation of the noise in a weight, before thresholding. */
   public static double computeWeightNoise(FloatTensors state) throws InvalidTensorFileException {
     FeatureProgress features = FeatureProgress.readFrom(state);
-    return SlopeSearch.readFrom(state).gain() * features.rate() * Math.sqrt(features.noiseVariance());
+    return SlopeSearch.readFrom(state).gain()
+        * features.rate()
+        * Math.sqrt(features.noiseVariance());
   }
 
   /** Returns the next weights and state. Overwrites the values of {@code state}. */
@@ -123,7 +126,8 @@ public final class CalibratedOptimizer {
     return applyStep(state, step, turnout, /* correctsSlope= */ false);
   }
 
-  private Checkpoint applyStep(FloatTensors state, Step step, Turnout turnout, boolean correctsSlope)
+  private Checkpoint applyStep(
+      FloatTensors state, Step step, Turnout turnout, boolean correctsSlope)
       throws InvalidTensorFileException {
     float[] sums = state.values();
     Dimensions.requireMatch(sums, step.dimension());
@@ -227,7 +231,7 @@ public final class CalibratedOptimizer {
       FeatureProgress features,
       InterceptFilter filter,
       InterceptQuery query,
- SlopeSearch search) {
+      SlopeSearch search) {
     float[] weights = new float[sums.length];
     for (int i = 0; i < sums.length; i++) {
       weights[i] = (float) search.gain() * features.computeWeight(sums[i]);

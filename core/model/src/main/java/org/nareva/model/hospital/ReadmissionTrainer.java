@@ -45,7 +45,8 @@ public final class ReadmissionTrainer implements Trainer {
 
   /**
    * If {@code model} has an {@link InterceptQuery}, coordinate 0 of the update is the response, and
-   * the features' change is clipped to the norm that the response leaves. A {@link SlopeQuery} overrides it.
+   * the features' change is clipped to the norm that the response leaves. A {@link SlopeQuery}
+   * overrides it.
    */
   @Override
   public float[] computeUpdate(FloatTensors model, long round, TimeBudget budget)
@@ -54,7 +55,9 @@ public final class ReadmissionTrainer implements Trainer {
     if (slopeQuery.isPresent()) {
       Dimensions.requireMatch(model.values(), records.getDimension());
       double response =
-          slopeQuery.get().computeResponse(model.values(), records.toInterleaved().limitTime(budget));
+          slopeQuery
+              .get()
+              .computeResponse(model.values(), records.toInterleaved().limitTime(budget));
       float[] update = new float[model.values().length];
       update[0] = (float) (clipNorm.getAsDouble() * response);
       return update;

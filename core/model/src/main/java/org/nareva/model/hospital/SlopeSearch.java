@@ -120,7 +120,8 @@ record SlopeSearch(Phase phase, double gain, double[] posterior) {
           yield this;
         }
         // After refused rounds, too few may remain to estimate the intercept again.
-        yield createApplied(2 * remainingRounds > interceptRounds ? StrictMath.exp(findMedian()) : 1);
+        yield createApplied(
+            2 * remainingRounds > interceptRounds ? StrictMath.exp(findMedian()) : 1);
       }
       case APPLIED -> this;
     };

@@ -163,7 +163,8 @@ public final class NesterovOptimizer {
             .mapToDouble(value -> unit * value)
             .toArray();
     PrivateEvaluation previous = state.evaluation;
-    PrivateEvaluation next = query.estimateFromHistograms(sums, noise, /* isMechanism3= */ mechanism == 3);
+    PrivateEvaluation next =
+        query.estimateFromHistograms(sums, noise, /* isMechanism3= */ mechanism == 3);
     // The last rounds may have few sites, whose estimate of the same weights is noisier.
     boolean keepsPrevious =
         mechanism >= 5

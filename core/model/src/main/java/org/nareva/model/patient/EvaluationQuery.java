@@ -13,7 +13,8 @@ import org.nareva.records.EvaluationSettings;
 /**
  * The coordinates that held-out patients fill in each round. They add nothing else, so the
  * evaluation needs no budget of its own. Each group has a histogram of scores for each label, the
- * sum of its predictions, and the sum of their squared errors. Each group's totals of the {@linkplain HeldOutSum excess} follow those histograms.
+ * sum of its predictions, and the sum of their squared errors. Each group's totals of the
+ * {@linkplain HeldOutSum excess} follow those histograms.
  */
 public final class EvaluationQuery {
   /** In log-odds. They are fixed, because a supplied model comes without a base rate. */
@@ -132,8 +133,12 @@ public final class EvaluationQuery {
     for (String name : groupNames) {
       int start = getHistogramLength() + groups.size() * TOTAL_COUNT;
       double[] excess =
-          Arrays.stream(sums, start, start + TOTAL_COUNT).map(sum -> EXCESS_SCALE * clipNorm * sum).toArray();
-      groups.add(estimateWithExcess(name, extractCounts(sums, groups.size()), excess, variance, patientSize));
+          Arrays.stream(sums, start, start + TOTAL_COUNT)
+              .map(sum -> EXCESS_SCALE * clipNorm * sum)
+              .toArray();
+      groups.add(
+          estimateWithExcess(
+              name, extractCounts(sums, groups.size()), excess, variance, patientSize));
     }
     return new PrivateEvaluation(0, groups);
   }
@@ -145,7 +150,8 @@ public final class EvaluationQuery {
    * @param isMechanism3 reproduces a stored version, whose AUC margin covers only calibration
    *     slopes from 0 to 2
    */
-  public PrivateEvaluation estimateFromHistograms(double[] sums, double noise, boolean isMechanism3) {
+  public PrivateEvaluation estimateFromHistograms(
+      double[] sums, double noise, boolean isMechanism3) {
     List<PrivateEvaluation.Group> groups = new ArrayList<>();
     for (String name : groupNames) {
       double[] counts = extractCounts(sums, groups.size());

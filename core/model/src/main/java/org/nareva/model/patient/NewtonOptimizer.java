@@ -165,7 +165,8 @@ public final class NewtonOptimizer {
     return createCheckpoint(encoding, state, evaluation);
   }
 
-  private @Nullable PrivateEvaluation evaluateWeights(FeatureEncoding encoding, int laterStepCount) {
+  private @Nullable PrivateEvaluation evaluateWeights(
+      FeatureEncoding encoding, int laterStepCount) {
     EvaluationQuery query = layout.findEvaluation().orElse(null);
     if (query == null) {
       return null;

@@ -85,7 +85,11 @@ public final class PatientTrainer implements Trainer {
         encoding == null
             ? new HistogramQuery(layout, rawIndices)
             : new NewtonQuery(encoding, model.values(), rawIndices);
-    HeldOutSum evaluation = layout.findEvaluation().map(found -> new HeldOutSum(found, layout.evaluationStart)).orElse(null);
+    HeldOutSum evaluation =
+        layout
+            .findEvaluation()
+            .map(found -> new HeldOutSum(found, layout.evaluationStart))
+            .orElse(null);
     FeatureMap featureMap = FeatureMap.fromModel(model, layout.schema);
     var scored = new EncodedRecord(layout.dimension);
     // The first record decides, so that no patient can be in both sums.
@@ -107,8 +111,8 @@ public final class PatientTrainer implements Trainer {
         () -> {
           query.commitPatient();
           if (evaluation != null) {
- evaluation.commitPatient();
-}
+            evaluation.commitPatient();
+          }
         });
     SiteSum total = query.computeTotal();
     return evaluation == null ? total : total.concatenate(evaluation.computeTotal());

@@ -45,7 +45,8 @@ class CalibratedOptimizerTest {
   private static final RecordSchema SCHEMA =
       RecordSchema.create("label", null, null, List.of("ward"), List.of("age", "stay"), null);
 
-  private static final CalibratedOptimizer OPTIMIZER = new CalibratedOptimizer(DIMENSION, 0.5, CLIP_NORM, 20, SCHEMA);
+  private static final CalibratedOptimizer OPTIMIZER =
+      new CalibratedOptimizer(DIMENSION, 0.5, CLIP_NORM, 20, SCHEMA);
 
   private Checkpoint checkpoint = CalibratedOptimizer.createInitial(DIMENSION);
 
@@ -60,7 +61,11 @@ class CalibratedOptimizerTest {
     for (double noise : new double[] {0.02, 0.5}) {
       checkpoint = CalibratedOptimizer.createInitial(DIMENSION);
       for (int remainingRounds = 19; remainingRounds >= 0; remainingRounds--) {
-        checkpoint = OPTIMIZER.replayStep(checkpoint.optimizerState(), createStep(drawNoise(random, noise), noise), new Turnout(1, remainingRounds));
+        checkpoint =
+            OPTIMIZER.replayStep(
+                checkpoint.optimizerState(),
+                createStep(drawNoise(random, noise), noise),
+                new Turnout(1, remainingRounds));
         Safetensors.writeFloats(output, RiskCalibration.applyMechanism2Label(checkpoint).weights());
         Safetensors.writeFloats(output, checkpoint.optimizerState());
       }
@@ -209,8 +214,11 @@ class CalibratedOptimizerTest {
     var records = new SyntheticRecords(0, 0, 20_000, DIMENSION);
     var trainer = new ReadmissionTrainer(records, TrainingSettings.DEFAULT, () -> CLIP_NORM);
     for (int remainingRounds = 19; remainingRounds >= 0; remainingRounds--) {
-      Path copy = Files.write(directory.resolve("copy"), TrainingCopy.encode(checkpoint).orElseThrow());
-      float[] update = trainer.computeUpdate(TrainingCopy.read(copy, DIMENSION), 1, TimeBudget.createUnlimited());
+      Path copy =
+          Files.write(directory.resolve("copy"), TrainingCopy.encode(checkpoint).orElseThrow());
+      float[] update =
+          trainer.computeUpdate(
+              TrainingCopy.read(copy, DIMENSION), 1, TimeBudget.createUnlimited());
       int[] aggregate = drawNoise(random, 0.4);
       Arrays.setAll(aggregate, i -> aggregate[i] + (int) (update[i] / CLIP_NORM * FULL_SCALE));
       applyStep(aggregate, 0.4, remainingRounds);
@@ -231,7 +239,10 @@ class CalibratedOptimizerTest {
       throws IOException {
     assertThat(CalibratedOptimizer.ownsState(checkpoint.optimizerState())).isTrue();
     checkpoint =
-        OPTIMIZER.applyStep(checkpoint.optimizerState(), createStep(aggregate, noiseDeviation), new Turnout(1, remainingRounds));
+        OPTIMIZER.applyStep(
+            checkpoint.optimizerState(),
+            createStep(aggregate, noiseDeviation),
+            new Turnout(1, remainingRounds));
   }
 
   private static Step createStep(int[] aggregate, double noiseDeviation) {

@@ -139,7 +139,8 @@ public final class Training implements AutoCloseable {
       throw new RefusedException(LAYOUT_REFUSAL);
     }
     // The server step would misread coordinate 0 of a command's update as a response.
-    if (config.getTrainer().isPresent() && (InterceptQuery.findIn(model).isPresent() || SlopeQuery.findIn(model).isPresent())) {
+    if (config.getTrainer().isPresent()
+        && (InterceptQuery.findIn(model).isPresent() || SlopeQuery.findIn(model).isPresent())) {
       throw new RefusedException(
           Reason.INVALID_MODEL,
           "[trainer] needs an averaging run: start one with 'nareva model publish', create the"
