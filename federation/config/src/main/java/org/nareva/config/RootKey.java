@@ -104,6 +104,10 @@ public final class RootKey {
   }
 
   Roster signRoster(String federation, long version, Settings settings, List<Member> members) {
-    return Roster.sign(key, origin, federation, version, settings, members);
+    return signRoster(federation, version, settings, members, RosterDocument.getDefaultInstance());
+  }
+
+  Roster signRoster(String federation, long version, Settings settings, List<Member> members, RosterDocument additions) {
+    return Roster.sign(key, origin, federation, version, settings, members, additions);
   }
 }

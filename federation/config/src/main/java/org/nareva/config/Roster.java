@@ -51,6 +51,8 @@ public final class Roster {
   private final long version;
   private final Settings settings;
   private final long highestEarlierCap;
+  private final long highestEarlierAllowance;
+  private final Map<String, String> siteOrganizations;
   private final Set<String> removedSiteIds;
   private final List<ByteString> ancestorHashes;
   private final KeyOrigin rootKeyOrigin;
@@ -89,6 +91,8 @@ public final class Roster {
     version = document.getVersion();
     excerpt = document.getExcerpt();
     highestEarlierCap = document.getHighestEarlierCap();
+    highestEarlierAllowance = document.getHighestEarlierAllowance();
+    siteOrganizations = document.getSiteOrganizationsMap();
     removedSiteIds = Set.copyOf(document.getRemovedSiteIdsList());
     ancestorHashes = document.getAncestorHashesList();
     rootKeyOrigin = KeyOrigin.parseField(document.getRootKeyOrigin());
@@ -144,10 +148,11 @@ public final class Roster {
       String federation,
       long version,
       Settings settings,
-      List<Member> members) {
+      List<Member> members,
+      RosterDocument additions) {
     return sign(
         rootKey,
-        RosterDocument.newBuilder()
+        additions.toBuilder()
             .setFederation(federation)
             .setVersion(version)
             .setRootKeyOrigin(origin.toField()),
@@ -158,7 +163,7 @@ public final class Roster {
   /**
    * Signs the roster that follows this one. A new {@code rootKey} needs a {@code rotation}.
    *
-   * @param additions the new revocations and the emergency flag
+   * @param additions the new revocations and organizations, and the emergency flag
    */
   Roster signNext(
       Ed25519PrivateKeyParameters rootKey,
@@ -180,6 +185,8 @@ public final class Roster {
             .addAllAncestorHashes(ancestorHashes)
             .addAncestorHashes(hash)
             .setHighestEarlierCap(getHighestCap())
+            .setHighestEarlierAllowance(getHighestAllowance())
+            .putAllSiteOrganizations(siteOrganizations)
             .addAllRootKeyRotations(rootKeys.documents())
             .addAllRootKeyRotations(rotation.stream().toList())
             .addAllRevocations(revocations)
@@ -316,6 +323,19 @@ public final class Roster {
   /** Returns the highest cap of this roster and its predecessors, in units of 1e-12 rho. */
   public long getHighestCap() {
     return Math.max(highestEarlierCap, settings.budget().getCap());
+  }
+
+  /** Returns the most that a release can have cost under this roster or its predecessors. */
+  public long getHighestAllowance() {
+    return Math.max(highestEarlierAllowance, settings.budget().getAllowance());
+  }
+
+  Map<String, String> getSiteOrganizations() {
+    return siteOrganizations;
+  }
+
+  Set<String> getRemovedSiteIds() {
+    return removedSiteIds;
   }
 
   /** Returns an upper bound on the sites of this or any earlier roster, from format 2. */

@@ -102,6 +102,11 @@ public final class RosterDraft {
     members.put(id, Member.fromMessage(site.toMessage().toBuilder().setGroup(regionId).build()));
   }
 
+  /** Records the permanent id of a listed or removed site's hospital, such as a registry's. */
+  public void setOrganization(String siteId, String organizationId) {
+    additions.putSiteOrganizations(siteId, Member.requireId(organizationId));
+  }
+
   public void removeMember(String id) {
     members.remove(getMember(id).id());
   }
@@ -132,12 +137,14 @@ public final class RosterDraft {
     List<Member> listed = List.copyOf(members.values());
     Roster roster =
         previous == null
-            ? root.signRoster(terms.name(), 1, terms.settings(), listed)
+            ? root.signRoster(terms.name(), 1, terms.settings(), listed, additions.build())
             : root.signNextRoster(
                 previous, signer, terms.name(), terms.settings(), listed, additions.build());
     RosterRules.requirePublishable(roster);
+    SiteOrganizations.requireDistinct(roster);
     if (previous != null) {
       RosterRules.requireSuccessor(previous, roster);
+      SiteOrganizations.requireSuccessor(previous, roster);
     } else if (terms.initialModel() != null) {
       terms.initialModel().write(InitialModel.getFile(output));
     }

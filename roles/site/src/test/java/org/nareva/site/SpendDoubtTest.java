@@ -298,6 +298,7 @@ class SpendDoubtTest {
         NodeDirectory.create(directory.resolve("site"), ninthSite, root.getPublicKey(), expiry);
     var removal = new RosterDraft(root, site.federation.nodes.getRosterFile());
     removal.addMember(EnrolmentRequest.read(request));
+    removal.setOrganization(ninthSite.id(), "ninth");
     removal.removeMember(SITE_ID);
     removal.signRoster(directory.resolve("roster-2"));
     var enrolment = new RosterDraft(root, directory.resolve("roster-2"));

@@ -108,6 +108,13 @@ final class RosterCommand {
     Map<String, String> regionsBySite = new LinkedHashMap<>();
 
     @Option(
+        names = "--organization",
+        arity = "1..*",
+        paramLabel = "ID=ORGANIZATION",
+        description = "The permanent id of a site's hospital, which no other site id may have.")
+    Map<String, String> organizationsBySite = new LinkedHashMap<>();
+
+    @Option(
         names = "--revoke",
         arity = "1..*",
         paramLabel = "ID",
@@ -157,6 +164,7 @@ final class RosterCommand {
       removedIds.forEach(draft::removeMember);
       removedRegionIds.forEach(draft::removeRegion);
       added.forEach(draft::addMember);
+      organizationsBySite.forEach(draft::setOrganization);
       revokedIds.forEach(draft::revokeMember);
       replaced.forEach(draft::replaceMember);
       if (settingsFile != null) {

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
+import java.util.function.Function;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.X509Certificate;
@@ -65,6 +67,24 @@ class EnrolmentInputTest {
         "--root-public-key",
         rootPublicKey);
     return directory.resolve(id + ".request");
+  }
+
+  @Test
+  void hospitalCannotResetItsSpendWithANewSiteId() {
+    Path request = requestElsewhere("renamed", consortium.rootPublicKey, "north");
+    Path declared = consortium.signRoster("--organization=north-site-0=RJ1");
+    Function<List<Object>, CommandResult> signNext =
+        changes ->
+            runCommand(
+                Stream.concat(
+                        Stream.of("roster", "sign", "--root-key", consortium.directory.getRootKeyFile(), "--from", declared, "-o", consortium.createPath(), "--remove=north-site-0", "--add", request),
+                        changes.stream())
+                    .toArray());
+
+    assertThat(signNext.apply(List.of()).err()).contains("removed site [north-site-0]");
+    assertThat(signNext.apply(List.of("--organization=renamed=rj1")).err()).contains("keeps its first site id");
+    assertThat(signNext.apply(List.of("--organization", "renamed=RJ1", "north-site-0=RJ2")).err()).contains("cannot change");
+    assertThat(signNext.apply(List.of("--organization=renamed=RJ2")).status()).isZero();
   }
 
   @Test

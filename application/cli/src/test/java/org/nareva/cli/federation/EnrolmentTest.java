@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -94,7 +95,7 @@ class EnrolmentTest {
           "dial.api.%s = \"%s\"%n".formatted(replica.id(), target),
           StandardOpenOption.APPEND);
     }
-    consortium.installRoster(consortium.publishRoster("--add", request), List.of(request));
+    consortium.installRoster(consortium.publishRoster("--add", request, "--organization=st-mary=RJ1"), List.of(request));
     try (var proxy = new ConnectProxy(routes)) {
       Process site = startProcess(proxy.getUrl(), "site", node);
       try {
@@ -115,7 +116,9 @@ class EnrolmentTest {
   @Test
   void addsAndRemovesARegion() throws Exception {
     List<Path> requests = consortium.requestRegion("south", 1, 8);
-    consortium.installRoster(consortium.publishRoster("--add", requests), requests);
+    List<String> organizations =
+        IntStream.range(0, 8).mapToObj(index -> "south-site-%d=RS%d".formatted(index, index)).toList();
+    consortium.installRoster(consortium.publishRoster("--add", requests, "--organization", organizations), requests);
     for (Path request : requests) {
       federation.startNode(Consortium.getId(request));
     }

@@ -168,7 +168,7 @@ public final class RoundHistory {
     roster.getSites().forEach(site -> siteIds.add(site.id()));
     List<MissedRounds> losses =
         state.getMissedRoundsList().stream().filter(missed -> !missed.getIsInterrupted()).toList();
-    long allowance = roster.getSettings().budget().getAllowance();
+    long allowance = roster.getHighestAllowance();
     Map<Long, Long> versionsByRound =
         state.getHistory().getRoundsList().stream()
             .collect(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -97,13 +98,10 @@ class RoundHistoryTest {
         .containsExactly(3 * allowance, 7 + 2 * allowance, 0L);
   }
 
-  /** The restore lost round 2, and the roster that had halved the planned rounds before it. */
+  /** The restore lost round 2 and its roster. It has the later roster, from the key holders. */
   @Test
-  @ExpectedToFail(
-      value = "each lost round counts as the allowance of the restored roster",
-      withExceptions = MultipleFailuresError.class)
-  void maxTotalCoversALostRoundWithAHigherAllowance(@TempDir Path directory) {
-    Roster roster = new TestRoster(directory, Schedule.DEFAULT).roster;
+  void maxTotalCoversALostRoundWithAHigherAllowance(@TempDir Path directory) throws IOException {
+    Roster roster = new TestRoster(directory, Schedule.DEFAULT).signPlans(2, 5);
     Budget budget = roster.getSettings().budget();
     long lostCost =
         new Budget(budget.epsilon(), budget.delta(), budget.plannedRounds() / 2).getAllowance();

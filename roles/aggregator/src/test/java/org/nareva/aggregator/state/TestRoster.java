@@ -2,7 +2,11 @@ package org.nareva.aggregator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import org.nareva.config.RootKey;
+import org.nareva.config.RosterDraft;
 import java.util.List;
 import java.util.Set;
 import org.nareva.aggregator.v1.Command;
@@ -34,6 +38,26 @@ final class TestRoster {
     Settings settings = Settings.create(16, new Budget(8, 1e-6, 5), MIN_SITES, schedule);
     directory = Provisioner.create(FederationFile.createLocal(settings, regionSizes, 1, 1), path);
     roster = directory.loadNode("national-0").getRoster();
+  }
+
+  /** Signs one successor for each of {@code roundCounts}, and returns the last. */
+  Roster signPlans(int... roundCounts) throws IOException {
+    Path file = directory.getRosterFile();
+    Roster next = roster;
+    for (int roundCount : roundCounts) {
+      String settings =
+          """
+          name = "%s"
+          model.dimension = 16
+          privacy = { unit = "hospital", epsilon = 8, planned_rounds = %d, min_sites = %d }
+          """
+              .formatted(roster.getFederation(), roundCount, MIN_SITES);
+      var draft = new RosterDraft(RootKey.load(directory.getRootKeyFile()), file);
+      draft.setSettingsFile(Files.writeString(file.resolveSibling("plan.toml"), settings));
+      file = file.resolveSibling("roster-" + (next.getVersion() + 1));
+      next = draft.signRoster(file);
+    }
+    return next;
   }
 
   /** Returns a signed key for {@code round} from each key holder. */

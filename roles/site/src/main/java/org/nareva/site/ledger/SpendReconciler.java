@@ -92,6 +92,6 @@ public record SpendReconciler(String siteId, Roster roster, long allowance) {
     LedgerEntry entry = state.lastEntry();
     long lastCost =
         entry == null || entry.origin() == Origin.ASSUMED ? 0 : entry.getHeader().getCost();
-    return Longs.max(allowance, roster.getSettings().budget().getAllowance(), lastCost);
+    return Longs.max(allowance, roster.getHighestAllowance(), lastCost);
   }
 }
