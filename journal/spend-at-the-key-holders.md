@@ -17,3 +17,6 @@ The leader's generic write to a section would have let it replace a header with 
 **Renewed or former keys.** A site that found its own unlisted key under a header guessed from its removal whether a newer roster would list that key, and guessed wrongly in two known cases. Its key directories are numbered, so it now waits only for keys that are newer than its roster's.
 
 **A thief's total** has no fix. A bound of one allowance for each round was considered: a dishonest aggregator chooses the round that the site sees, and honest ones refuse a total below the forged one.
+
+**A new site id.** Carrying a spend from one id to another would have touched every record of it. The root instead refuses a second id for an organization. Requiring an organization from every site would have
+changed each enrolment, so it is required only while a removed site is absent.
