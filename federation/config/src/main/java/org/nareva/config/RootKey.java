@@ -107,7 +107,12 @@ public final class RootKey {
     return signRoster(federation, version, settings, members, RosterDocument.getDefaultInstance());
   }
 
-  Roster signRoster(String federation, long version, Settings settings, List<Member> members, RosterDocument additions) {
+  Roster signRoster(
+      String federation,
+      long version,
+      Settings settings,
+      List<Member> members,
+      RosterDocument additions) {
     return Roster.sign(key, origin, federation, version, settings, members, additions);
   }
 }

@@ -9,14 +9,14 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
-import java.util.function.Function;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,13 +77,26 @@ class EnrolmentInputTest {
         changes ->
             runCommand(
                 Stream.concat(
-                        Stream.of("roster", "sign", "--root-key", consortium.directory.getRootKeyFile(), "--from", declared, "-o", consortium.createPath(), "--remove=north-site-0", "--add", request),
+                        Stream.of(
+                            "roster",
+                            "sign",
+                            "--root-key",
+                            consortium.directory.getRootKeyFile(),
+                            "--from",
+                            declared,
+                            "-o",
+                            consortium.createPath(),
+                            "--remove=north-site-0",
+                            "--add",
+                            request),
                         changes.stream())
                     .toArray());
 
     assertThat(signNext.apply(List.of()).err()).contains("removed site [north-site-0]");
-    assertThat(signNext.apply(List.of("--organization=renamed=rj1")).err()).contains("keeps its first site id");
-    assertThat(signNext.apply(List.of("--organization", "renamed=RJ1", "north-site-0=RJ2")).err()).contains("cannot change");
+    assertThat(signNext.apply(List.of("--organization=renamed=rj1")).err())
+        .contains("keeps its first site id");
+    assertThat(signNext.apply(List.of("--organization", "renamed=RJ1", "north-site-0=RJ2")).err())
+        .contains("cannot change");
     assertThat(signNext.apply(List.of("--organization=renamed=RJ2")).status()).isZero();
   }
 

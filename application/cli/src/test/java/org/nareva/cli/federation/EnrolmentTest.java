@@ -18,7 +18,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +25,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -95,7 +95,8 @@ class EnrolmentTest {
           "dial.api.%s = \"%s\"%n".formatted(replica.id(), target),
           StandardOpenOption.APPEND);
     }
-    consortium.installRoster(consortium.publishRoster("--add", request, "--organization=st-mary=RJ1"), List.of(request));
+    consortium.installRoster(
+        consortium.publishRoster("--add", request, "--organization=st-mary=RJ1"), List.of(request));
     try (var proxy = new ConnectProxy(routes)) {
       Process site = startProcess(proxy.getUrl(), "site", node);
       try {
@@ -117,8 +118,11 @@ class EnrolmentTest {
   void addsAndRemovesARegion() throws Exception {
     List<Path> requests = consortium.requestRegion("south", 1, 8);
     List<String> organizations =
-        IntStream.range(0, 8).mapToObj(index -> "south-site-%d=RS%d".formatted(index, index)).toList();
-    consortium.installRoster(consortium.publishRoster("--add", requests, "--organization", organizations), requests);
+        IntStream.range(0, 8)
+            .mapToObj(index -> "south-site-%d=RS%d".formatted(index, index))
+            .toList();
+    consortium.installRoster(
+        consortium.publishRoster("--add", requests, "--organization", organizations), requests);
     for (Path request : requests) {
       federation.startNode(Consortium.getId(request));
     }

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.v1.EndedRound;
 import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
@@ -18,7 +17,6 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SiteHistory;
 import org.nareva.protocol.v1.Version;
-import org.opentest4j.MultipleFailuresError;
 
 class RoundHistoryTest {
   private final TestGroup group = new TestGroup(Tier.NATIONAL);
