@@ -27,6 +27,7 @@ Three new scenarios cover these. `grants` bounds a payment by about 7 s, so the 
 | `majorities` | `c261b2ff` | 42 | 28,880 | None |
 | `grants` | `833ddfab` | 16 | 21,557 | None |
 | `continuous`, 62 faults | `c261b2ff` | 30 | 19,808 | None |
+| `continuous`, seed 3, 49 faults | `28ced250` | 32 | 16,816 | None |
 
 ## The key holder that could not write
 
