@@ -83,7 +83,6 @@ class CertificateRenewalTest {
         .contains("Certificate renewal is due for " + listIds(_ -> true).size() + " nodes");
 
     consortium.publishRoster("--replace", renewKeys(listIds(_ -> true), computeExpiry(31)));
-    long version = consortium.readRoster().getVersion();
     // The operator has run no command since its certificate was replaced.
     runSuccessfully("model", "get", operator, "--timeout=120", "-o", path.resolve("model"));
     assertThat(awaitTraining().get("expiring_certificates")).isEmpty();
@@ -213,11 +212,6 @@ class CertificateRenewalTest {
     consortium.rosterFile = consortium.createPath();
     draft.signRoster(consortium.rosterFile);
     return consortium.rosterFile;
-  }
-
-  private static void installRoster(List<String> ids) {
-    ids.forEach(
-        id -> runSuccessfully("enrol", "install", consortium.getNode(id), consortium.rosterFile));
   }
 
   /** Waits until every server answers under the last roster, and a new version has all sites. */

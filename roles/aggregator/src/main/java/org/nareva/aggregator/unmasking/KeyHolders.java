@@ -89,7 +89,7 @@ public final class KeyHolders implements AutoCloseable {
         linger,
         index -> {
           Member holder = holders.get(index);
-          Signed key = fetchRoundKey(holder, request, roster);
+          Signed key = fetchRoundKey(holder, request);
           if (!RoundKeys.verify(key, roster, round).getHolderId().equals(holder.id())) {
             throw new RefusedException(Reason.INVALID_SPEC, holder.id() + " sent another's key");
           }
@@ -220,7 +220,7 @@ public final class KeyHolders implements AutoCloseable {
     return stub.getStatus(KeyHolderStatusRequest.getDefaultInstance());
   }
 
-  private Signed fetchRoundKey(Member holder, RoundKeyRequest request, Roster roster) {
+  private Signed fetchRoundKey(Member holder, RoundKeyRequest request) {
     try {
       return call(holder, KEY_TIMEOUT, stub -> stub.getRoundKey(request));
     } catch (RefusedException e) {
