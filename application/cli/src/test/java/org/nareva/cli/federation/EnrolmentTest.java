@@ -235,17 +235,18 @@ class EnrolmentTest {
   }
 
   @Test
-  void recoversANationalGroupWithoutALeaderFromAnInstalledRoster() throws Exception {
+  void recoversANationalGroupWithoutALeaderByAnEmergencyRoster() throws Exception {
     awaitReady("national");
     federation.stopNode("national-0");
     federation.stopNode("national-1");
     DurableFiles.deleteRecursively(consortium.getNode("national-0"));
     Path request = consortium.requestServer("national-0", "--role=national");
-    consortium.rosterFile = consortium.signRoster("--replace", request);
-    for (String id : List.of("national-0", "national-1")) {
-      runSuccessfully("enrol", "install", consortium.getNode(id), consortium.rosterFile);
-      federation.startNode(id);
-    }
+    consortium.rosterFile = consortium.signRoster("--replace", request, "--emergency");
+    consortium.installRoster(consortium.rosterFile, List.of(request));
+    federation.startNode("national-0");
+    runSuccessfully(
+        "roster", "publish", consortium.getNode("operator"), consortium.rosterFile, "--timeout=120");
+    federation.startNode("national-1");
     awaitReady("national");
     awaitVersion(sites -> sites.size() >= 9);
   }
