@@ -252,7 +252,11 @@ class EnrolmentTest {
     consortium.installRoster(consortium.rosterFile, List.of(request));
     federation.startNode("national-0");
     runSuccessfully(
-        "roster", "publish", consortium.getNode("operator"), consortium.rosterFile, "--timeout=120");
+        "roster",
+        "publish",
+        consortium.getNode("operator"),
+        consortium.rosterFile,
+        "--timeout=120");
     federation.startNode("national-1");
     awaitReady("national");
     awaitVersion(sites -> sites.size() >= 9);
