@@ -179,6 +179,15 @@ public final class NodeDirectory {
                 .isPresent());
   }
 
+  /** Returns whether a release without certificates stored {@code roster} as the active one. */
+  boolean hasMigratedRoster(Roster roster) {
+    try {
+      return roster.toBytes().equals(ByteString.copyFrom(ConfigFiles.read(dataDirectory.resolve(ROSTER_FILE_NAME))));
+    } catch (ConfigException _) {
+      return false;
+    }
+  }
+
   boolean hasCertifiedRoster() {
     return findStoredRosters().filter(stored -> stored.active().isCertified()).isPresent();
   }

@@ -33,12 +33,12 @@ public record RosterState(CertifiedRoster active, CertifiedRoster published) {
   /**
    * Records that no round runs under a roster below {@code next} any more.
    *
-   * @param listsOwnKeys whether this node could run under a roster
+   * @param mayReturnTo whether this node could replace its provisional roster with an earlier one
    */
-  public RosterState activateRoster(CertifiedRoster next, Predicate<Roster> listsOwnKeys) {
+  public RosterState activateRoster(CertifiedRoster next, Predicate<Roster> mayReturnTo) {
     RosterState state = recordPublished(next);
     return next.roster().getVersion() >= active.roster().getVersion()
-            || (state.precedesProvisional(next.roster()) && listsOwnKeys.test(next.roster()))
+            || (state.precedesProvisional(next.roster()) && mayReturnTo.test(next.roster()))
         ? state.replaceActive(next)
         : state;
   }

@@ -18,6 +18,10 @@ import org.nareva.protocol.v1.RosterSet;
 public final class RosterStore {
   private final NodeDirectory directory;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+
+  /** Whether this node has run under its uncertified roster, in a release without certificates. */
+  private final boolean hasMigratedRoster;
+
   private boolean isStored;
   private volatile RosterState state;
   private volatile Membership membership;
@@ -25,6 +29,7 @@ public final class RosterStore {
   RosterStore(NodeDirectory directory, RosterState state, Member self) {
     this.directory = directory;
     this.state = state;
+    hasMigratedRoster = directory.hasMigratedRoster(state.active().roster());
     membership = new Membership(state.createEffectiveRoster(), self, directory.loadIdentity(self));
   }
 
@@ -58,7 +63,7 @@ public final class RosterStore {
   /** Applies {@link RosterState#activateRoster}. */
   public synchronized void activateRoster(CertifiedRoster next, FileWriter writer)
       throws IOException {
-    changeState(state.activateRoster(next, this::listsOwnKeys), writer);
+    changeState(state.activateRoster(next, this::mayReturnTo), writer);
   }
 
   /** Applies {@link RosterState#activateCommitted}, and returns whether the roster changed. */
@@ -85,7 +90,7 @@ public final class RosterStore {
       CertifiedRoster active = next.parseRoster(update.getActive());
       next =
           knowsRounds
-              ? next.activateRoster(active, this::listsOwnKeys)
+              ? next.activateRoster(active, this::mayReturnTo)
               : next.publishRoster(active);
     }
     changeState(next, writer);
@@ -110,8 +115,8 @@ public final class RosterStore {
     listeners.remove(listener);
   }
 
-  private boolean listsOwnKeys(Roster roster) {
-    return roster.findMember(membership.self().id()).flatMap(this::findIdentity).isPresent();
+  private boolean mayReturnTo(Roster roster) {
+    return !hasMigratedRoster && roster.findMember(membership.self().id()).flatMap(this::findIdentity).isPresent();
   }
 
   private void changeState(RosterState next, FileWriter writer) throws IOException {

@@ -81,13 +81,17 @@ public record NodeStatuses(
    * national leader, by id.
    */
   public Map<String, KeyHolderStatus> getUsableHolders() {
-    List<String> unreachableIds =
-        getNewest(Roster.NATIONAL_GROUP).getDetails().getUnreachableHoldersList();
+    List<String> unreachableIds = listUnreachableHolderIds();
     return Maps.filterEntries(
         getCurrentHolders(),
         entry ->
             !unreachableIds.contains(entry.getKey())
                 && !entry.getValue().getIsEmpty()
                 && !entry.getValue().getHasFailedDisk());
+  }
+
+  /** Returns the key holders from which the national leader gets no answer. */
+  public List<String> listUnreachableHolderIds() {
+    return getNewest(Roster.NATIONAL_GROUP).getDetails().getUnreachableHoldersList();
   }
 }

@@ -37,14 +37,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A client's side of the exchange of certified rosters. Every node fetches them. National replicas
- * and operators also send them, except to regional replicas, which accept no large message and
- * fetch a roster when they hear of it.
+ * and operators also send them. A regional replica accepts no large message, and fetches such a
+ * roster when it hears of it.
  */
 public record RosterExchange(NodeConfig config, Duration timeout) {
   private static final Logger LOGGER = LoggerFactory.getLogger(RosterExchange.class);
 
   /** Two rosters of the largest size. */
   private static final int MAX_REPLY_SIZE = 8 << 20;
+
+  private static final int MAX_REGION_UPDATE_SIZE = 256 << 10;
 
   /**
    * Exchanges rosters on a channel that authenticates the server, and returns the server's
@@ -166,7 +168,9 @@ public record RosterExchange(NodeConfig config, Duration timeout) {
       LOGGER.info("{} now uses roster {}", config.getSelf().id(), config.getRoster().getVersion());
     }
     RosterSet update = config.getRosters().getState().createUpdate(reply);
-    boolean maySend = RosterExcerpt.isListed(config.getSelf().role()) && serverRole != Role.REGION;
+    boolean maySend =
+        RosterExcerpt.isListed(config.getSelf().role())
+            && (serverRole != Role.REGION || update.getSerializedSize() <= MAX_REGION_UPDATE_SIZE);
     return maySend && (update.hasActive() || update.hasPublished())
         ? sendRosters(channel, update)
         : reply;

@@ -2,6 +2,8 @@ package org.nareva.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.nareva.bench.history.HistoryEvent.PaymentObserved;
+import java.nio.charset.StandardCharsets;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -59,6 +61,7 @@ class NamedFailureTest {
       assertThat(collectSites(OfferSent.class, round)).containsExactlyInAnyOrderElementsOf(listed);
       Map<String, SiteObservation> lastEvents =
           streamSiteEvents(SiteObservation.class, round)
+              .filter(event -> !(event instanceof PaymentObserved))
               .collect(Collectors.toMap(SiteObservation::site, event -> event, (_, last) -> last));
       lastEvents.forEach(
           (site, event) ->
@@ -137,7 +140,8 @@ class NamedFailureTest {
     List<String> logLines = new ArrayList<>();
     try (Stream<Path> files = Files.walk(directory)) {
       for (Path file : files.filter(path -> path.toString().endsWith(".log")).toList()) {
-        logLines.addAll(Files.readAllLines(file));
+        // A key holder's checkpoint is a binary file with the same extension.
+        logLines.addAll(Files.readAllLines(file, StandardCharsets.ISO_8859_1));
       }
     }
     logLines.removeIf(line -> !line.contains("stepping down"));

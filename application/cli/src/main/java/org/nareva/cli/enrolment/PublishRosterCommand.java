@@ -1,5 +1,6 @@
 package org.nareva.cli.enrolment;
 
+import org.nareva.client.RosterWatcher;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -59,8 +60,11 @@ final class PublishRosterCommand implements Callable<Integer> {
         publisher.storeAtGroup(groupId);
       }
       if (!roster.isEmergency()) {
-        // The roster may already be active, and have renewed this operator's or the leader's keys.
-        sendToLeader(options.loadOperatorConfig(), certified.toMessage().toByteString());
+        // The roster can become active at any moment, and renew this operator's or the leader's keys.
+        NodeConfig refreshed = options.loadOperatorConfig();
+        try (var _ = RosterWatcher.start(refreshed)) {
+          sendToLeader(refreshed, certified.toMessage().toByteString());
+        }
       }
     } catch (RefusedException | UnavailableException e) {
       throw new IllegalStateException(

@@ -16,6 +16,8 @@ import org.nareva.config.Provisioner;
 import org.nareva.config.RecordsConfig;
 import org.nareva.config.Role;
 import org.nareva.config.Settings;
+import org.nareva.model.hospital.SlopeQuery;
+import org.nareva.tensors.Safetensors;
 import tools.jackson.databind.JsonNode;
 
 class RiskCalibrationTest {
@@ -23,28 +25,8 @@ class RiskCalibrationTest {
 
   @Test
   void everyVersionWarnsItsReadersUntilItIsRecalibrated(@TempDir Path directory) throws Exception {
-    String rows =
-        "A,1\n".repeat(20) + "A,0\n".repeat(180) + "B,1\n".repeat(4) + "B,0\n".repeat(196);
-    Path csv =
-        Files.writeString(directory.resolve("records.csv"), "ward,readmitted\n" + rows.repeat(2));
-    String text =
-        """
-        name = "test"
-        privacy = { unit = "hospital", epsilon = 10000, planned_rounds = 100, min_sites = 8 }
-        schedule = { period = "0s", max_rounds = 4, start_paused = true }
-        model.dimension = 1000
-        records = { label = "readmitted", categorical = ["ward"] }
-        regions = [{ id = "north", sites = 8 }]
-        """;
-    Settings settings =
-        FederationFile.load(Files.writeString(directory.resolve("f.toml"), text)).settings();
-    FederationFile file =
-        FederationFile.createLocal(settings, List.of(8), 1, 1)
-            .mapNodes(
-                node ->
-                    node.role() == Role.SITE
-                        ? node.withRecords(1, new RecordsConfig.Csv(csv))
-                        : node);
+    Path csv = writeRecords(directory);
+    FederationFile file = createFile(directory, csv, 100, 4);
     Path nodes = directory.resolve("federation");
     Path model = directory.resolve("model");
     try (var federation = new InProcessFederation(Provisioner.create(file, nodes))) {
@@ -91,5 +73,53 @@ class RiskCalibrationTest {
           AuditRunner.runAudit(federation, federation.getHttpUri("national-0"), "audit.json");
       assertThat(audit.status()).as(audit.err()).isZero();
     }
+  }
+
+  @Test
+  void lastRoundsCorrectTheSlopeAndPassTheAudit(@TempDir Path directory) throws Exception {
+    Path csv = writeRecords(directory);
+    Path nodes = directory.resolve("federation");
+    Path model = directory.resolve("model");
+    try (var federation = new InProcessFederation(Provisioner.create(createFile(directory, csv, 20, 20), nodes))) {
+      federation.usesBuiltInTrainer = true;
+      federation.startNodes();
+      federation.resumeTraining();
+      federation.awaitRoundEnd(20);
+
+      assertThat(runCommand("model", "get", nodes, "--version=13", "-o", model).status()).isZero();
+      assertThat(SlopeQuery.findIn(Safetensors.readFloats(model))).isPresent();
+      assertThat(runCommand("model", "evaluate", nodes, csv).out()).containsPattern("Calibration slope (0.9|1.0)");
+      CommandResult audit =
+          AuditRunner.runAudit(federation, federation.getHttpUri("national-0"), "audit.json");
+      assertThat(audit.status()).as(audit.err()).isZero();
+    }
+  }
+
+  private static Path writeRecords(Path directory) throws Exception {
+    String rows =
+        "A,1\n".repeat(20) + "A,0\n".repeat(180) + "B,1\n".repeat(4) + "B,0\n".repeat(196);
+    return
+        Files.writeString(directory.resolve("records.csv"), "ward,readmitted\n" + rows.repeat(2));
+  }
+
+  private static FederationFile createFile(Path directory, Path csv, int plannedRounds, int maxRounds) throws Exception {
+    String text =
+        """
+        name = "test"
+        privacy = { unit = "hospital", epsilon = 10000, planned_rounds = %d, min_sites = 8 }
+        schedule = { period = "0s", max_rounds = %d, start_paused = true }
+        model.dimension = 1000
+        records = { label = "readmitted", categorical = ["ward"] }
+        regions = [{ id = "north", sites = 8 }]
+        """.formatted(plannedRounds, maxRounds);
+    Settings settings =
+        FederationFile.load(Files.writeString(directory.resolve("f.toml"), text)).settings();
+    return
+        FederationFile.createLocal(settings, List.of(8), 1, 1)
+            .mapNodes(
+                node ->
+                    node.role() == Role.SITE
+                        ? node.withRecords(1, new RecordsConfig.Csv(csv))
+                        : node);
   }
 }

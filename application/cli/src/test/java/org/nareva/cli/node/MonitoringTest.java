@@ -3,6 +3,14 @@ package org.nareva.cli.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.nareva.client.RosterExchange;
+import org.nareva.storage.DurableFiles;
+import org.nareva.config.Identity;
+import org.nareva.config.CertifiedRoster;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.Roster;
+import org.nareva.protocol.v1.RosterCertificate;
+import java.nio.file.StandardCopyOption;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -129,7 +137,7 @@ class MonitoringTest {
       Address holder = startProcess(List.of(federation.loadNode(id).getSelf()));
       waitForBody(holder, "/readyz", "^ready");
 
-      renewAndInstall(id, Instant.EPOCH.plusSeconds(1));
+      sendRoster(id, renewKeys(id, Instant.EPOCH.plusSeconds(1)));
       String message = "the certificate of keyholder-0 expired at 1970-01-01T00:00:01Z";
       waitForBody(holder, "/readyz", "^not ready: .*" + message);
       assertThat(fetch(holder, "/readyz").statusCode()).isEqualTo(503);
@@ -139,7 +147,7 @@ class MonitoringTest {
               "nareva_certificate_expiry_timestamp_seconds\\{.*member=\"keyholder-0\".*} 1.0\n");
       waitForText(() -> Files.readString(directory.resolve(id + ".log")), "ERROR.*" + message);
 
-      renewAndInstall(id, Instant.now().plus(Duration.ofDays(29)));
+      sendRoster(id, renewKeys(id, Instant.now().plus(Duration.ofDays(29))));
       waitForBody(holder, "/readyz", "^ready");
       waitForBody(holder, "/metrics", "member=\"keyholder-0\".*} [\\d.]+E9");
       waitForText(
@@ -153,7 +161,7 @@ class MonitoringTest {
   @Test
   void peerWarnsDailyFrom30DaysBeforeAnExpiryAndAgainAtIt() throws IOException {
     Instant expiry = Instant.parse("2030-01-31T00:00:00Z");
-    renewAndInstall("keyholder-0", expiry);
+    var _ = renewKeys("keyholder-0", expiry);
     var warnings = new CertificateWarnings(federation.loadNode("national-0"));
     Instant start = expiry.minus(Duration.ofDays(30)).plusSeconds(1);
 
@@ -172,7 +180,9 @@ class MonitoringTest {
   }
 
   /** Passes the request as unexpired, so that the test need not wait for {@code expiry}. */
-  private void renewAndInstall(String id, Instant expiry) throws IOException {
+  /** Returns the national replica, with the certified roster that lists the new keys. */
+  private NodeConfig renewKeys(String id, Instant expiry) throws IOException {
+    NodeConfig national = federation.loadNode("national-0");
     Path node = federation.getNodeFile(id);
     EnrolmentRequest request = EnrolmentRequest.read(NodeDirectory.open(node).renewKeys(expiry));
     var draft =
@@ -181,7 +191,21 @@ class MonitoringTest {
         new EnrolmentRequest(request.member(), request.rootPublicKey(), Instant.MAX, ""));
     Path file = directory.resolve("roster-" + expiry.getEpochSecond());
     draft.signRoster(file);
-    assertThat(CommandResult.runCommand("enrol", "install", node, file).status()).isZero();
+    Files.copy(file, federation.getRosterFile(), StandardCopyOption.REPLACE_EXISTING);
+    Roster roster = national.readRoster(file);
+    var certificate = RosterCertificate.newBuilder();
+    for (Member holder : roster.getKeyHolders()) {
+      if (!holder.id().equals(id)) {
+        Identity identity = federation.loadNode(holder.id()).getIdentity();
+        certificate.putSignatures(holder.id(), CertifiedRoster.signVote(roster, identity));
+      }
+    }
+    national.getRosters().activateRoster(new CertifiedRoster(roster, certificate.build()), DurableFiles::write);
+    return national;
+  }
+
+  private static void sendRoster(String id, NodeConfig national) {
+    var _ = new RosterExchange(national, TIMEOUT).exchangeWithServer(national.getRoster().findMember(id).orElseThrow());
   }
 
   @Test

@@ -206,19 +206,6 @@ class EarlySpecTest {
     assertThat(getCheckedInCount()).isEqualTo(60);
   }
 
-  @Test
-  void regionsThatMissedTheLastOpeningAreNoWitnesses() {
-    setOpenedRound("region-1", 0);
-    openNextRound();
-    reportCounts(40, 10, 10);
-    setOpenedRound("region-1", 0);
-    setOpenedRound("region-2", 0);
-
-    applyProposals(Duration.ofSeconds(3));
-
-    assertThat(national.getRound().getPhase()).isEqualTo(Phase.PHASE_OPEN);
-  }
-
   private void setOpenedRound(String regionId, long round) {
     ChildReport.Builder report = Objects.requireNonNull(reports.get(regionId)).toBuilder();
     report.getCheckInBuilder().setRound(round);

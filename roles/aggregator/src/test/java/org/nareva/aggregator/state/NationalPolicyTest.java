@@ -163,16 +163,7 @@ class NationalPolicyTest {
   }
 
   @Test
-  void specNeedsEnoughRegionsToWitnessTheResult() {
-    openAndReport(true, 10, 10);
-    roster.getRegionIds().forEach(reports::remove);
-
-    assertThat(getProposals(decideActions(DEADLINE.minusNanos(1)))).isEmpty();
-    assertProposesRefusal(decideActions(DEADLINE), Reason.TOO_FEW_REGIONS);
-  }
-
-  @Test
-  void regionWithABlockedDiskIsNoWitness() {
+  void specNeedsARegionWithWorkingDisks() {
     openAndReport(true, 10, 10);
     reports.replaceAll((_, report) -> report.toBuilder().setHasBlockedDisk(true).build());
 

@@ -315,7 +315,7 @@ public record FederationStatus(
             ? "old roster"
             : status.getHasFailedDisk()
                 ? "disk failed"
-                : status.getIsEmpty() ? "empty" : "isolated";
+                : replies.listUnreachableHolderIds().contains(id) ? "isolated" : "empty";
     return new Holder(
         id,
         usableHolders.containsKey(id) ? state : fault,

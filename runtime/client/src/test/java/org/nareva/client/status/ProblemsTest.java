@@ -95,7 +95,7 @@ class ProblemsTest {
     assertThat(status.problems())
         .map(Problem::summary)
         .containsExactly(
-            "No round can run: under half of the regions can store a version.",
+            "No round can run: no region can store a version.",
             "No leader answers in 1 region: region-0.",
             "No answer from 1 key holder: keyholder-3.");
     assertThat(status.sites()).map(SiteStatus::state).containsOnly(SiteStatus.State.UNKNOWN);
