@@ -11,7 +11,7 @@ from numpy.typing import ArrayLike, NDArray
 from safetensors.numpy import save_file
 
 from nareva._isolation import map_patients
-from nareva._records import read_patient_rows
+from nareva._records import read_patients
 from nareva._tensors import convert_tensor
 from nareva.trainer import TrainingTask, get_variable, load_task
 
@@ -25,7 +25,6 @@ _MAX_SUM_NORM = 400_000
 _CLIP_FRACTION = 0.93
 # Adding this many terms in float64 errs by at most 2**-14 clip norms.
 _MAX_PATIENT_COUNT = 2**20
-_MAX_LOGGED_ROW_COUNT = 10
 
 
 def run_patient_trainer(

@@ -23,6 +23,7 @@ import org.nareva.cli.node.UpCommand;
 import org.nareva.cli.operator.ControlCommand;
 import org.nareva.cli.operator.ReseedCommand;
 import org.nareva.cli.operator.StatusCommand;
+import org.nareva.cli.records.RecordsCommand;
 import org.nareva.cli.simulate.SimulateCommand;
 import org.nareva.monitoring.JsonLogs;
 import org.nareva.monitoring.LibraryLogHandler;
@@ -55,6 +56,7 @@ import picocli.CommandLine.ParameterException;
       AggregatorCommand.class,
       KeyHolderCommand.class,
       StatusCommand.class,
+      RecordsCommand.class,
       ModelCommand.class,
       PrivacyCommand.class,
       LedgerCommand.class,

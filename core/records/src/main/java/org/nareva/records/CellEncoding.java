@@ -9,14 +9,15 @@ import org.jspecify.annotations.Nullable;
  * RecordSchema#encoding}.
  */
 sealed interface CellEncoding
-    permits CellEncodingV1, CellEncodingV2, CellEncodingV3, CellEncodingV4 {
+    permits CellEncodingV1, CellEncodingV2, CellEncodingV3, CellEncodingV4, CellEncodingV5 {
   /** {@code system} is null if the column declares none. */
   static CellEncoding create(int encoding, @Nullable CodeSystem system) {
     return switch (encoding) {
       case 1 -> new CellEncodingV1();
       case 2 -> new CellEncodingV2(system);
       case 3 -> new CellEncodingV3(new CellEncodingV2(system));
-      default -> new CellEncodingV4(new CellEncodingV3(new CellEncodingV2(system)));
+      case 4 -> new CellEncodingV4(new CellEncodingV3(new CellEncodingV2(system)));
+      default -> new CellEncodingV5(create(4, system), system);
     };
   }
 

@@ -12,16 +12,19 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.nareva.records.RecordTable.Column;
 
 /**
- * Records in a CSV file. Every pass parses the file again, in bounded memory; {@link
- * EncodedRecords} is for repeated passes. An invalid row is skipped.
+ * The records of a CSV or Parquet file, or of a {@link Snapshot}'s directory. Every pass reads them
+ * again, in bounded memory; {@link EncodedRecords} is for repeated passes. A row with an invalid
+ * cell is skipped.
  */
 public final class CsvRecords implements RecordSource {
   private final Path file;
   private final RecordSchema schema;
   private final FeatureMap featureMap;
   private final boolean labelled;
+  private final Declaration declaration;
 
   /** Has the logarithmic features of the hospital unit. */
   public CsvRecords(Path file, RecordSchema schema, int dimension) {
@@ -30,10 +33,11 @@ public final class CsvRecords implements RecordSource {
 
   /** Does not open the file. */
   public CsvRecords(Path file, RecordSchema schema, FeatureMap featureMap) {
-    this(file, schema, featureMap, /* labelled= */ true);
+    this(file, schema, featureMap, /* labelled= */ true, Declaration.NONE);
   }
 
-  private CsvRecords(Path file, RecordSchema schema, FeatureMap featureMap, boolean labelled) {
+  private CsvRecords(Path file, RecordSchema schema, FeatureMap featureMap, boolean labelled, Declaration declaration) {
+    this.declaration = declaration;
     this.file = file;
     this.schema = schema;
     this.featureMap = featureMap;
@@ -42,7 +46,7 @@ public final class CsvRecords implements RecordSource {
 
   /** For prediction only: needs no label column, and reports every record as negative. */
   public static CsvRecords createUnlabelled(Path file, RecordSchema schema, FeatureMap featureMap) {
-    return new CsvRecords(file, schema, featureMap, /* labelled= */ false);
+    return new CsvRecords(file, schema, featureMap, /* labelled= */ false, Declaration.NONE);
   }
 
   @Override
@@ -50,12 +54,20 @@ public final class CsvRecords implements RecordSource {
     return featureMap.getDimension();
   }
 
-  /** The file is opened several times, and a pipe would lose the rows of the earlier reads. */
-  public static void requireRegularFile(Path file) throws IOException {
-    if (!Files.readAttributes(file, BasicFileAttributes.class).isRegularFile()) {
-      throw new InvalidRecordsException(
-          file, "expected a regular file, not a directory or a pipe; save the records to a file");
+  public CsvRecords withDeclaration(Declaration newDeclaration) {
+    return new CsvRecords(file, schema, featureMap, labelled, newDeclaration);
+  }
+
+  /** Returns the feature columns in the schema's order, and then the label. */
+  static List<Column> listColumns(RecordSchema schema, boolean hasLabel) {
+    List<Column> columns = new ArrayList<>();
+    schema.categorical().forEach(name -> columns.add(new Column(name, ColumnType.CATEGORY)));
+    schema.numeric().forEach(name -> columns.add(new Column(name, ColumnType.NUMBER)));
+    schema.codeLists().forEach(name -> columns.add(new Column(name, ColumnType.CODE_LIST)));
+    if (hasLabel) {
+      columns.add(new Column(schema.label(), ColumnType.LABEL));
     }
+    return columns;
   }
 
   public Path getFile() {
@@ -70,8 +82,8 @@ public final class CsvRecords implements RecordSource {
   /**
    * Passes each row, in order, to {@code records} or to {@code skippedRows}.
    *
-   * @throws InvalidRecordsException before the first row if the header is wrong, and after the last
-   *     if {@link CsvSummary#findProblem} finds one
+   * @throws InvalidRecordsException at a row with a wrong structure, and after the last row if
+   *     {@link CsvSummary#findProblem} finds one
    */
   public CsvSummary readRecords(Consumer<EncodedRecord> records, Consumer<SkippedRow> skippedRows)
       throws IOException {
@@ -79,10 +91,7 @@ public final class CsvRecords implements RecordSource {
         List.of(), row -> records.accept(row.record()), (row, _) -> skippedRows.accept(row));
   }
 
-  /**
-   * As {@link #readRecords}, with the cells of {@code extraColumns}. A skipped row has empty ones
-   * unless its only error is a cell's value.
-   */
+  /** As {@link #readRecords}, with the cells of {@code extraColumns}. */
   public CsvSummary readRows(
       List<String> extraColumns,
       Consumer<CsvRow> rows,
@@ -90,7 +99,7 @@ public final class CsvRecords implements RecordSource {
       throws IOException {
     CsvSummary summary =
         visitRows(
-            labelled ? CsvTable.Mode.LABELLED : CsvTable.Mode.UNLABELLED,
+            ReadMode.ATTENDED,
             extraColumns,
             rows::accept,
             skippedRows);
@@ -117,10 +126,10 @@ public final class CsvRecords implements RecordSource {
     extraColumns.addAll(schema.listSubgroups().keySet());
     var groupMatcher = new SubgroupMatcher(schema);
     return visitRows(
-        CsvTable.Mode.BY_PATIENT,
+        ReadMode.UNATTENDED,
         extraColumns,
         row -> {
-          String id = PatientGrouper.normalizeId(row.extraCells().getFirst());
+          String id = PatientIds.normalizeId(row.extraCells().getFirst());
           if (evaluation != null && evaluation.isHeldOut(id)) {
             row.record()
                 .setEvaluationGroups(
@@ -137,42 +146,53 @@ public final class CsvRecords implements RecordSource {
   }
 
   private CsvSummary visitRows(
-      CsvTable.Mode mode,
+      ReadMode mode,
       List<String> extraColumns,
       RowHandler rows,
       BiConsumer<SkippedRow, List<String>> skippedRows)
       throws IOException {
-    CsvTable table = CsvTable.open(file, schema, mode, extraColumns);
+    List<Column> columns = listColumns(schema, labelled);
+    int firstExtra = columns.size();
+    extraColumns.forEach(name -> columns.add(new Column(name, ColumnType.TEXT)));
     var record = new EncodedRecord(getDimension());
     var summary = new CsvSummary();
-    var encoder = new RowEncoder(table, schema, featureMap, summary);
-    BiConsumer<SkippedRow, List<String>> skipRow =
-        skippedRows.andThen((row, _) -> summary.addSkippedRow(row));
-    table.visitRows(
-        (line, cells) -> {
-          List<String> extraCells =
-              Arrays.asList(cells).subList(cells.length - extraColumns.size(), cells.length);
-          Optional<SkippedRow> skippedRow = encoder.encodeRow(line, cells, record);
-          if (skippedRow.isPresent()) {
-            skipRow.accept(skippedRow.get(), extraCells);
-            return;
-          }
-          try {
-            List<List<Feature>> features = encoder.getRowFeatures();
-            rows.handleRow(
-                new CsvRow(
-                    record,
-                    features,
-                    Arrays.asList(cells).subList(0, features.size()),
-                    extraCells));
-            summary.addRecord(record);
-          } catch (InvalidCellException e) {
-            skipRow.accept(
-                e.createSkippedRow(line, SkippedRow.Kind.INVALID, extraColumns.getFirst()),
-                extraCells);
-          }
-        },
-        row -> skipRow.accept(row, Collections.nCopies(extraColumns.size(), "")));
+    var encoder = new RowEncoder(schema, labelled, featureMap, summary);
+    Consumer<SkippedRow> skipRow =
+        row -> {
+          summary.addSkippedRow(row);
+          skippedRows.accept(
+              row,
+              row.cells().isEmpty()
+                  ? Collections.nCopies(extraColumns.size(), "")
+                  : row.cells().subList(firstExtra, columns.size()));
+        };
+    try (var table =
+        RecordTable.open(new RecordsInput.File(file), declaration, schema, columns, mode)) {
+      table.visitRows(
+          (line, cellArray, _) -> {
+            List<String> cells = Arrays.asList(cellArray);
+            Optional<SkippedRow> skippedRow = encoder.encodeRow(line, cellArray, record);
+            if (skippedRow.isPresent()) {
+              skipRow.accept(skippedRow.get().withCells(cells));
+              return;
+            }
+            try {
+              List<List<Feature>> features = encoder.getRowFeatures();
+              rows.handleRow(
+                  new CsvRow(
+                      record,
+                      features,
+                      cells.subList(0, features.size()),
+                      cells.subList(firstExtra, cells.size())));
+              summary.addRecord(record);
+            } catch (InvalidCellException e) {
+              skipRow.accept(
+                  e.createSkippedRow(line, SkippedRow.Kind.INVALID, extraColumns.getFirst()));
+            }
+          },
+          skipRow,
+          summary);
+    }
     return summary;
   }
 }

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Counts the rows of one pass over a CSV file, and decides whether the file is usable. */
+/** Counts the rows of one pass over an export, and decides whether the file is usable. */
 public final class CsvSummary {
   private static final int MAX_EXAMPLE_COUNT = 10;
 
@@ -20,10 +20,7 @@ public final class CsvSummary {
   private long recordCount;
   private long positiveCount;
   private long skippedRowCount;
-  private long invalidRowCount;
   private long truncatedPatientCount;
-  private boolean lastRowIncomplete;
-  private @Nullable SkippedRow firstInvalidRow;
   private @Nullable SkippedRow firstInvalidLabel;
   private @Nullable String firstError;
 
@@ -33,25 +30,13 @@ public final class CsvSummary {
     return recordCount;
   }
 
-  /** Returns the count of skipped rows, other than totals, units and notes. */
   public long getInvalidRowCount() {
-    return invalidRowCount;
+    return skippedRowCount;
   }
 
   /** Returns the count of records with the less frequent label. */
   public long getMinorityClassCount() {
     return Math.min(positiveCount, recordCount - positiveCount);
-  }
-
-  /**
-   * Returns whether a row is invalid, is omitted for its patient's size, or has a doubtful cell.
-   */
-  public boolean hasDoubtfulRows() {
-    return invalidRowCount > 0 || truncatedPatientCount > 0 || !warningsByColumn.isEmpty();
-  }
-
-  public boolean isLastRowIncomplete() {
-    return lastRowIncomplete;
   }
 
   /**
@@ -68,12 +53,16 @@ public final class CsvSummary {
     if (skippedRowCount > examples.size()) {
       messages.add("skipped " + (skippedRowCount - examples.size()) + " more rows");
     }
-    if (truncatedPatientCount > 0) {
-      messages.add(
-          "omitted the last rows of %d patients who exceed %d features; check records.patient_id"
-              .formatted(truncatedPatientCount, PatientGrouper.MAX_PATIENT_SIZE));
-    }
+    describeTruncatedPatients().ifPresent(messages::add);
     return messages;
+  }
+
+  public Optional<String> describeTruncatedPatients() {
+    return truncatedPatientCount == 0
+        ? Optional.empty()
+        : Optional.of(
+            "omitted the last rows of %d patients who exceed %d features; check records.patient_id"
+                .formatted(truncatedPatientCount, PatientGrouper.MAX_PATIENT_SIZE));
   }
 
   void addTruncatedPatient() {
@@ -83,7 +72,6 @@ public final class CsvSummary {
   void addRecord(EncodedRecord record) {
     recordCount++;
     positiveCount += record.isPositive() ? 1 : 0;
-    lastRowIncomplete = false;
   }
 
   void addWarning(long line, String column, String detail) {
@@ -92,8 +80,12 @@ public final class CsvSummary {
 
   /** Records a result for {@link #findProblem}. */
   void addError(long line, String column, String detail) {
+    addError(describeCell(line, column, detail));
+  }
+
+  void addError(String message) {
     if (firstError == null) {
-      firstError = describeCell(line, column, detail);
+      firstError = message;
     }
   }
 
@@ -105,12 +97,8 @@ public final class CsvSummary {
     if (skippedRowCount++ < MAX_EXAMPLE_COUNT) {
       examples.add(row);
     }
-    lastRowIncomplete = row.kind() == SkippedRow.Kind.INCOMPLETE;
-    if (row.kind() != SkippedRow.Kind.ANNOTATION && invalidRowCount++ == 0) {
-      firstInvalidRow = row;
-    }
-    if (row.kind() == SkippedRow.Kind.CONFLICTING_HEADER && firstError == null) {
-      firstError = row.toString();
+    if (row.kind() == SkippedRow.Kind.SECOND_HEADER) {
+      addError(row.toString());
     }
     if (row.kind() == SkippedRow.Kind.INVALID_LABEL && firstInvalidLabel == null) {
       firstInvalidLabel = row;
@@ -135,7 +123,7 @@ public final class CsvSummary {
                   skippedRowCount,
                   rowCount,
                   MAX_SKIPPED_PERCENT,
-                  firstInvalidRow == null ? examples.getFirst() : firstInvalidRow));
+                  examples.getFirst()));
     }
     return firstInvalidLabel != null && getMinorityClassCount() == 0
         ? Optional.of(firstInvalidLabel + ", and all valid rows have the same outcome")

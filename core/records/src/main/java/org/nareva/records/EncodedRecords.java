@@ -163,7 +163,7 @@ public final class EncodedRecords implements RecordSource, Closeable {
         int slot = slots.assignSlot(record.getIndex(feature));
         if (slot > MAX_FEATURE_COUNT && !groupedByPatient) {
           throw new InvalidRecordsException(
-              file,
+              file.toString(),
               record.getPosition(),
               "the file exceeds the limit of %d distinct categories and codes; check that no column of categorical or code_lists holds identifiers or free text"
                   .formatted(MAX_FEATURE_COUNT));

@@ -53,15 +53,6 @@ final class LabelParser {
     throw new InvalidCellException("the label is in neither positive_values nor negative_values");
   }
 
-  boolean isLabel(String cell) {
-    try {
-      parseLabel(cell);
-      return true;
-    } catch (InvalidCellException _) {
-      return false;
-    }
-  }
-
   private static boolean hasBoolean(Set<String> labels, String digit) {
     return labels.stream().map(CellEncodingV3::normalizeBoolean).anyMatch(digit::equals);
   }

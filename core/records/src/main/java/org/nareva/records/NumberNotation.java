@@ -1,10 +1,7 @@
 package org.nareva.records;
 
-import java.util.EnumSet;
-import java.util.List;
-import java.util.OptionalDouble;
-import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The two ways to write a number: 1,234.5 and 1.234,5. Spaces and apostrophes also group. */
 enum NumberNotation {
@@ -27,33 +24,13 @@ enum NumberNotation {
                 .formatted(integer, separator, separator));
   }
 
-  /** Returns the notations that a number in {@code cells} proves by being invalid in the other. */
-  static Set<NumberNotation> findNotations(List<String> cells) {
-    Set<NumberNotation> notations = EnumSet.noneOf(NumberNotation.class);
-    for (String cell : cells) {
-      String text = NumberParser.removeComparator(CellText.normalize(cell));
-      if (text.indexOf('.') >= 0 || text.indexOf(',') >= 0) {
-        boolean validWithPoint = DECIMAL_POINT.parseNumber(text).isPresent();
-        if (validWithPoint != DECIMAL_COMMA.parseNumber(text).isPresent()) {
-          notations.add(validWithPoint ? DECIMAL_POINT : DECIMAL_COMMA);
-        }
-      }
-    }
-    return notations;
-  }
-
-  /** Returns the notation in which the one separator of {@code text} is the decimal separator. */
-  static NumberNotation fromDecimalSeparator(String text) {
-    return text.indexOf(',') < 0 ? DECIMAL_POINT : DECIMAL_COMMA;
-  }
-
   /** Parses {@linkplain CellText#normalize normalized} text, if it is a finite number. */
-  OptionalDouble parseNumber(String text) {
+  @Nullable Double parseNumber(String text) {
     if (!number.matcher(text).matches()) {
-      return OptionalDouble.empty();
+      return null;
     }
     String digits = groupSeparator.matcher(text).replaceAll("");
     double value = Double.parseDouble(digits.replace(decimalSeparator, '.').replace('\u2212', '-'));
-    return Double.isFinite(value) ? OptionalDouble.of(value) : OptionalDouble.empty();
+    return Double.isFinite(value) ? value : null;
   }
 }

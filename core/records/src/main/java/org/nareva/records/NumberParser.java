@@ -3,27 +3,28 @@ package org.nareva.records;
 import static org.nareva.records.NumberNotation.DECIMAL_COMMA;
 import static org.nareva.records.NumberNotation.DECIMAL_POINT;
 
-import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.OptionalDouble;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Parses numeric cells. */
 final class NumberParser {
   /**
-   * A cell's number.
+   * A cell's number in each notation; null if it is invalid there.
    *
-   * @param comparator "&lt;" or "&gt;" if {@code value} is a limit of measurement, and otherwise
-   *     empty
-   * @param isAmbiguous whether {@code value} depends on the {@link NotationResolver}
+   * @param comparator "&lt;" or "&gt;" for a limit of measurement, and otherwise empty
    */
-  record Measurement(double value, String comparator, boolean isAmbiguous) {}
+  record Measurement(@Nullable Double withPoint, @Nullable Double withComma, String comparator) {}
 
-  /** Selects the notation of a number that has a different value in each, such as 1.234. */
-  interface NotationResolver {
-    Optional<NumberNotation> findNotation(String text) throws IOException;
-  }
+  static final String NULL_MARKER = "<null>";
+
+  /** SAS's transport format has no exponent for zero, which readers decode as 5.4e-79. */
+  private static final double MIN_MAGNITUDE = 1e-70;
+
+  private static final MathContext DOUBLE_PRECISION = new MathContext(15);
 
   /** Includes the special missing values of SAS and Stata, .a to .z, and HL7's null flavors. */
   private static final Pattern MISSING_NUMBER =
@@ -57,8 +58,7 @@ final class NumberParser {
   }
 
   /** Returns nothing for a missing value. */
-  static Optional<Measurement> parseCell(String cell, NotationResolver resolver)
-      throws IOException, InvalidCellException {
+  static Optional<Measurement> parseCell(String cell) throws InvalidCellException {
     if (OTHER_NUMBER.matcher(cell).find()) {
       throw new InvalidCellException(
           "the number has a superscript, a subscript or a fraction; write it as in 1e9 or 0.5");
@@ -71,25 +71,26 @@ final class NumberParser {
     if (text.endsWith("+")) {
       text = ">=" + text.substring(0, text.length() - 1).strip();
     }
-    String number = removeComparator(text);
-    OptionalDouble withPoint = DECIMAL_POINT.parseNumber(number);
-    OptionalDouble withComma = DECIMAL_COMMA.parseNumber(number);
-    boolean isAmbiguous =
-        withPoint.isPresent() && withComma.isPresent() && !withPoint.equals(withComma);
-    boolean hasPoint =
-        isAmbiguous ? resolveNotation(number, resolver) == DECIMAL_POINT : withPoint.isPresent();
-    double value =
-        (hasPoint ? withPoint : withComma)
-            .orElseThrow(() -> new InvalidCellException("expected a number or an empty cell"));
-    return Optional.of(new Measurement(value, parseComparator(text), isAmbiguous));
+    String number = COMPARATOR.matcher(text).replaceFirst("");
+    return Optional.of(
+        new Measurement(
+            DECIMAL_POINT.parseNumber(number),
+            DECIMAL_COMMA.parseNumber(number),
+            number.isEmpty() ? "" : parseComparator(text)));
   }
 
-  static String removeComparator(String text) {
-    return COMPARATOR.matcher(text).replaceFirst("");
+  /** Removes the error of a binary conversion, as in 1.9999999999999998. */
+  static double roundNumber(double value) {
+    if (Math.abs(value) < MIN_MAGNITUDE) {
+      return 0;
+    }
+    double rounded = BigDecimal.valueOf(value).round(DOUBLE_PRECISION).doubleValue();
+    return Double.isFinite(rounded) ? rounded : value;
   }
 
   private static boolean isMissing(String text) {
     return CellEncodingV2.isMissing(text)
+        || text.equals(NULL_MARKER)
         || CellText.isSpreadsheetError(text)
         || MISSING_NUMBER.matcher(text).matches();
   }
@@ -100,17 +101,5 @@ final class NumberParser {
       case '>', '≥' -> ">";
       default -> "";
     };
-  }
-
-  private static NumberNotation resolveNotation(String number, NotationResolver resolver)
-      throws IOException, InvalidCellException {
-    return resolver
-        .findNotation(number)
-        .orElseThrow(
-            () ->
-                new InvalidCellException(
-                    "a number such as 1,234 or 1.234 is ambiguous in this file; export without"
-                        + " thousands separators, and with decimal points and commas between"
-                        + " fields, or decimal commas and semicolons"));
   }
 }

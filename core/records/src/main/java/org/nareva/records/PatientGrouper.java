@@ -9,7 +9,6 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 
 /**
  * Reorders a CSV file's records so that each patient's are consecutive, in bounded memory. The rows
@@ -27,33 +26,6 @@ final class PatientGrouper {
   private static final int LABEL_INDEX = KEY_LENGTH;
   private static final int GROUPS_INDEX = KEY_LENGTH + 1;
   private static final int FEATURES_INDEX = KEY_LENGTH + 2;
-
-  /** A placeholder, or a number that a spreadsheet has rounded. Patients would share either. */
-  private static final Pattern INVALID_ID =
-      Pattern.compile("[^\\p{L}\\p{N}]*+|na|none|\\d(?:[.,]\\d++)?e\\+\\d++");
-
-  /** A subtotal such as "1001 total" or a note, which would be a second patient with their data. */
-  private static final Pattern CAPTION_ID =
-      Pattern.compile(
-          ".* (?:(?:sub-?)?totals?|gesamt|ergebnis|totale|totaal|count|average):?"
-              + "|(?:.*[0-9][a-z]*|grand) (?:sum|summe|mean|avg|min|max)"
-              + "|[^0-9]*[0-9].*[ (-](?:sub-?)?totals?(?:[)]| [(].*)?"
-              + "|(?:sub-?)?totals?(?:[(].*)?"
-              + "|(?:sum|summary|avg|min|max) (?:for|of)[ :].*|.* sum ?:.*"
-              + "|(?:(?:grand |sub-?)?totals?|gesamt|average|mean|median|count|overall) .*"
-              // "ALL A101" and "Site 3: 101A" are ids with a prefix.
-              + "|all (?!(?=[^0-9]*+[0-9])[a-z0-9_./-]++$).*"
-              + "|(?:.* )?(?:(?:sub-?)?totals?|gesamt|ergebnis|totale|totaal|count|average|mean"
-              + "|median|summe|summary)(?: (?:for|of|by|per)(?: [^:]{0,40})?)? ?:.*"
-              // So are "MIN:1001" and "Max Planck: 7".
-              + "|(?:.* )?(?:min|max)(?: (?:for|of|by|per)(?: [^:]{0,40})?)? ?: .*"
-              + "|(?=[^:]*: )(?:[^:]* )?(?:(?:sub-?)?totals?|gesamt|ergebnis|totale|totaal|count"
-              + "|average|avg|mean|median|minimum|maximum|std|sum|summe|summary)[ :(].*"
-              + "|[^:]*(?:ed (?:by|on|at|from)| date| source| note): .*",
-          // Otherwise a Unicode line separator fails each ".*", which takes quadratic time.
-          Pattern.DOTALL);
-
-  private static final CellEncoding ID_ENCODING = CellEncoding.create(3, CodeSystem.INTEGER);
 
   private final MessageDigest digest;
   private final EncodedRecord record;
@@ -93,19 +65,6 @@ final class PatientGrouper {
       sorter.visitRows(row -> grouper.emitRow(row, summary));
       return summary;
     }
-  }
-
-  /** Ignores case, surrounding white space and a number's leading zeros. */
-  static String normalizeId(String cell) throws InvalidCellException {
-    String id = ID_ENCODING.normalizeCategory(cell);
-    if (INVALID_ID.matcher(id).matches()) {
-      throw new InvalidCellException(
-          "the patient id is missing, or a spreadsheet has rounded it as in 1.23E+11");
-    }
-    if (CAPTION_ID.matcher(id).matches()) {
-      throw new InvalidCellException("the patient id is a caption of totals, or a note");
-    }
-    return id;
   }
 
   private static int compareKeys(int[] left, int[] right) {

@@ -47,7 +47,7 @@ public record RecordSchema(
   /** The encoding of format-1 rosters and models, which compares numeric codes by value. */
   public static final int FIRST_ENCODING = 1;
 
-  public static final int LATEST_ENCODING = 4;
+  public static final int LATEST_ENCODING = 5;
 
   public RecordSchema {
     positiveValues = List.copyOf(positiveValues);

@@ -11,12 +11,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.nareva.records.NumberParser.Measurement;
 import org.nareva.records.SkippedRow.Kind;
 
 /**
- * Converts the rows of one table to hashed features. From encoding 3, a row's result depends on
- * that row and the header only. Not thread-safe.
+ * Converts the cells of a {@link RecordTable} to features. A row's result depends on that row only.
+ * Not thread-safe.
  */
 public final class RowEncoder {
   /** Counts each cached cell and each of its features. */
@@ -24,15 +23,7 @@ public final class RowEncoder {
 
   private static final int MAX_CACHED_CELL_LENGTH = 32;
 
-  private static final String FRACTION_WARNING =
-      "a number such as 1,234 or 1.234 is read as a decimal fraction, which the other rows do not"
-          + " confirm; export without thousands separators, and with one decimal separator";
-  private static final String CONFLICT_ERROR =
-      "a number such as 1,234 or 1.234 is ambiguous, because other rows have another decimal"
-          + " separator; export without thousands separators, and with one decimal separator";
-
-  private final CsvTable table;
-  private final MajorityNotation majorityNotation;
+  private final boolean hasLabel;
   private final CsvSummary summary;
   private final RecordSchema schema;
   private final FeatureMap featureMap;
@@ -54,15 +45,14 @@ public final class RowEncoder {
   private long currentLine;
 
   /** {@code summary} receives the warnings about cells that are valid. */
-  RowEncoder(CsvTable table, RecordSchema schema, FeatureMap featureMap, CsvSummary summary) {
+  RowEncoder(RecordSchema schema, boolean hasLabel, FeatureMap featureMap, CsvSummary summary) {
     this.featureMap = featureMap;
     this.summary = summary;
-    this.table = table;
+    this.hasLabel = hasLabel;
     this.schema = schema;
     columns = schema.listFeatureColumns();
     firstNumeric = schema.categorical().size();
     firstCodeList = firstNumeric + schema.numeric().size();
-    majorityNotation = new MajorityNotation(table, firstNumeric, firstCodeList);
     columnHashes = columns.stream().mapToLong(RowEncoder::hashColumn).toArray();
     ranks = columns.stream().mapToInt(featureMap::getRank).toArray();
     encodings =
@@ -94,7 +84,7 @@ public final class RowEncoder {
         return Optional.of(e.createSkippedRow(line, Kind.INVALID, columns.get(column)));
       }
     }
-    if (table.hasLabel()) {
+    if (hasLabel) {
       try {
         record.setPositive(parseLabel(cells[columnHashes.length]));
       } catch (InvalidCellException e) {
@@ -126,20 +116,14 @@ public final class RowEncoder {
   }
 
   private List<Feature> getFeatures(String[] cells, int column)
-      throws IOException, InvalidCellException {
+      throws InvalidCellException {
     String cell = cells[column];
     List<Feature> features = featuresByCell.get(column).get(cell);
     if (features != null) {
       return features;
     }
     if (column >= firstNumeric && column < firstCodeList) {
-      String number = schema.hasEncoding4Rules() ? NumberParser.rewritePowerOfTen(cell) : cell;
-      Measurement measurement =
-          NumberParser.parseCell(number, text -> findNotation(text, cells, column)).orElse(null);
-      features = encodeNumber(measurement, column);
-      if (measurement != null && measurement.isAmbiguous() && schema.hasIndependentRows()) {
-        return features; // It depends on this row's other cells, so it must not be cached.
-      }
+      features = encodeNumber(cell, column);
     } else {
       features = encodeText(cell, column);
       spellingCheckers
@@ -148,41 +132,6 @@ public final class RowEncoder {
     }
     cacheCell(featuresByCell.get(column), cell, features, features.size());
     return features;
-  }
-
-  /**
-   * Never reads 1.234 as 1234. From encoding 3, the other rows can only raise a warning or reject
-   * the file.
-   */
-  private Optional<NumberNotation> findNotation(String text, String[] cells, int column)
-      throws IOException {
-    NumberNotation decimal = NumberNotation.fromDecimalSeparator(text);
-    Optional<NumberNotation> majority = majorityNotation.findNotation(text);
-    boolean isThousandsLikely = majority.isPresent() && majority.get() != decimal;
-    if (!schema.hasIndependentRows()) {
-      return isThousandsLikely ? Optional.empty() : majority;
-    }
-    if (!listRowNotations(cells).equals(Set.of(decimal))) {
-      return Optional.empty();
-    }
-    if (isThousandsLikely) {
-      summary.addError(currentLine, columns.get(column), CONFLICT_ERROR);
-    } else if (majority.isEmpty()) {
-      summary.addWarning(currentLine, columns.get(column), FRACTION_WARNING);
-    }
-    return Optional.of(decimal);
-  }
-
-  /** Returns the notations that a row's numbers and the field separator indicate. */
-  private Set<NumberNotation> listRowNotations(String[] cells) {
-    Set<NumberNotation> notations =
-        NumberNotation.findNotations(Arrays.asList(cells).subList(firstNumeric, firstCodeList));
-    if (table.getSeparator() == ';') {
-      notations.add(NumberNotation.DECIMAL_COMMA);
-    } else if (table.getSeparator() == ',' || notations.isEmpty()) {
-      notations.add(NumberNotation.DECIMAL_POINT);
-    }
-    return notations;
   }
 
   private List<Feature> encodeText(String cell, int column) throws InvalidCellException {
@@ -203,24 +152,19 @@ public final class RowEncoder {
   }
 
   /** The comparator of a censored number is a further category. */
-  private List<Feature> encodeNumber(@Nullable Measurement measurement, int column) {
-    double number = measurement == null ? Double.NaN : measurement.value();
+  private List<Feature> encodeNumber(String cell, int column) {
+    double number = cell.isEmpty() ? Double.NaN : NumberColumns.parseCanonical(cell);
+    String comparator = NumberColumns.getComparator(cell);
     List<Feature> features = featureMap.encodeNumber(columns.get(column), ranks[column], number);
-    if (measurement == null || measurement.comparator().isEmpty()) {
+    if (comparator.isEmpty()) {
       return features;
     }
     List<Feature> extended = new ArrayList<>(features);
-    extended.add(createFeature(Feature.Kind.COMPARATOR, measurement.comparator(), column));
+    extended.add(createFeature(Feature.Kind.COMPARATOR, comparator, column));
     return extended;
   }
 
   private List<Feature> encodeCodes(String cell, int column) throws InvalidCellException {
-    if (table.getSeparator() != ','
-        && CellEncodingV2.CODE_WITH_DECIMAL_COMMA.matcher(CellText.normalize(cell)).matches()) {
-      throw new InvalidCellException(
-          "a cell such as 250,01 may be one code or two; write a code with a point, and put a"
-              + " space between codes");
-    }
     return encodings.get(column).splitCodes(cell).stream()
         .distinct()
         .map(code -> createFeature(Feature.Kind.CODE, code, column))

@@ -1,22 +1,31 @@
 package org.nareva.records;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A row of a CSV file that gave no record. It never quotes a cell, but must stay at the site.
+ * A row that gave no record. Its text never quotes a cell, but must stay at the site.
  *
  * @param column null if the cause is not one cell
+ * @param cells of the columns that were read; empty if they are unknown
  */
-public record SkippedRow(long line, Kind kind, @Nullable String column, String detail) {
+public record SkippedRow(
+    long line, Kind kind, @Nullable String column, String detail, List<String> cells) {
   public enum Kind {
-    /** Totals, units or a note. */
-    ANNOTATION,
-    /** Too few fields or an unbalanced quote, as at the end of a truncated file. */
-    INCOMPLETE,
-    /** A second header, below which the patient unit still applies the first. */
-    CONFLICTING_HEADER,
+    /** A wrong field count or an open quote. */
+    MALFORMED,
+    /** An unattended pass still applies the first header below it. */
+    SECOND_HEADER,
     INVALID_LABEL,
     INVALID
+  }
+
+  SkippedRow(long line, Kind kind, @Nullable String column, String detail) {
+    this(line, kind, column, detail, List.of());
+  }
+
+  SkippedRow withCells(List<String> rowCells) {
+    return new SkippedRow(line, kind, column, detail, rowCells);
   }
 
   @Override

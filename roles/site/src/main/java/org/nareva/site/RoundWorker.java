@@ -1,6 +1,7 @@
 package org.nareva.site;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Optional;
@@ -202,13 +203,13 @@ final class RoundWorker implements Runnable {
    * is interrupted.
    */
   private void drawRelease(SiteAction.Draw draw) throws IOException, InterruptedException {
-    Optional<FileStamp> recordsStamp = site.getRecordsStamp();
+    Optional<Path> snapshotDirectory = site.getSnapshotDirectory();
     var schedule = ReleaseSchedule.create(site.training().getDuration(), settings.dimension());
     var release = new ScheduledRelease(site, draw, schedule);
     try (release) {
       Signed header = release.buildPayload(modelFile);
       PlatformTask.run(() -> site.outbox().syncPayload(round));
-      if (!awaitPermission(release, recordsStamp)) {
+      if (!awaitPermission(release, snapshotDirectory)) {
         return;
       }
       recordRelease(header, release.getOutcome(), ReleaseTerms.create(site.config(), draw.spec()));
@@ -243,7 +244,7 @@ final class RoundWorker implements Runnable {
   /**
    * Returns true once the site has a valid grant and may still pay, or false if the round closed.
    */
-  private boolean awaitPermission(ScheduledRelease release, Optional<FileStamp> recordsStamp)
+  private boolean awaitPermission(ScheduledRelease release, Optional<Path> snapshotDirectory)
       throws InterruptedException {
     var _ = site.trialUpload().awaitFirstTrial();
     if (site.trialUpload().isPending(site.ledger().getLastKnownState())) {
@@ -254,7 +255,7 @@ final class RoundWorker implements Runnable {
       if (isRoundClosed()) {
         return false;
       }
-      requireUnchangedConditions(recordsStamp);
+      requireUnchangedConditions(snapshotDirectory);
       if (release.hasGrant()) {
         return true;
       }
@@ -262,9 +263,9 @@ final class RoundWorker implements Runnable {
     }
   }
 
-  private void requireUnchangedConditions(Optional<FileStamp> recordsStamp) {
+  private void requireUnchangedConditions(Optional<Path> snapshotDirectory) {
     if (site.getRecordsState() != RecordsState.CURRENT
-        || !site.getRecordsStamp().equals(recordsStamp)) {
+        || !site.getSnapshotDirectory().equals(snapshotDirectory)) {
       throw new RefusedException(
           Reason.RECORDS_UNAVAILABLE, "the site's records changed during its training");
     }

@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.nareva.client.RoundSubscription;
 import org.nareva.client.Upstream;
-import org.nareva.config.FileStamp;
+import java.nio.file.Path;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Settings;
 import org.nareva.protocol.v1.BlobRef;
@@ -15,7 +15,7 @@ import org.nareva.protocol.v1.SiteBudget;
 import org.nareva.site.ledger.BudgetStatus;
 import org.nareva.site.ledger.Ledger;
 import org.nareva.site.ledger.LedgerState;
-import org.nareva.site.records.RecordsMonitor;
+import org.nareva.site.records.SnapshotWatcher;
 import org.nareva.site.records.RecordsState;
 import org.nareva.site.release.Outbox;
 import org.nareva.site.release.ReleaseSchedule;
@@ -43,7 +43,7 @@ record SiteContext(
     WorkspacePool workspaces,
     Standby standby,
     TrialUpload trialUpload,
-    Optional<RecordsMonitor> recordsMonitor,
+    Optional<SnapshotWatcher> snapshotWatcher,
     UnpaidTrainingLimit unpaidTrainingLimit,
     Upstream upstream,
     RoundSubscription subscription,
@@ -122,12 +122,12 @@ record SiteContext(
   }
 
   RecordsState getRecordsState() {
-    return recordsMonitor.map(RecordsMonitor::getState).orElse(RecordsState.CURRENT);
+    return snapshotWatcher.map(SnapshotWatcher::getState).orElse(RecordsState.CURRENT);
   }
 
   /** Identifies the records that the site last accepted. It is empty if they are not monitored. */
-  Optional<FileStamp> getRecordsStamp() {
-    return recordsMonitor.map(RecordsMonitor::getAcceptedStamp);
+  Optional<Path> getSnapshotDirectory() {
+    return snapshotWatcher.map(SnapshotWatcher::getSnapshotDirectory);
   }
 
   /** Reads and checks the downloaded {@code model}. */

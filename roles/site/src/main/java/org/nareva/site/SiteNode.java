@@ -30,8 +30,10 @@ import org.nareva.records.synthetic.SyntheticRecords;
 import org.nareva.site.ledger.Ledger;
 import org.nareva.site.ledger.LedgerOwner;
 import org.nareva.site.ledger.LedgerState;
-import org.nareva.site.records.CsvTrainer;
-import org.nareva.site.records.RecordsMonitor;
+import org.nareva.records.Snapshot;
+import org.nareva.site.records.SnapshotStore;
+import org.nareva.site.records.SnapshotTrainer;
+import org.nareva.site.records.SnapshotWatcher;
 import org.nareva.site.records.RecordsState;
 import org.nareva.site.release.Outbox;
 import org.nareva.site.release.ReleaseWarmUp;
@@ -50,7 +52,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A running site. It has four virtual threads: the subscription, the {@link StorageMonitor}, a
  * worker for the open round, and a supervisor that ends each worker before it deletes that round's
- * payload and starts the next. A platform thread monitors its records file, if it has one.
+ * payload and starts the next. A platform thread watches its records, if it has one.
  */
 public final class SiteNode implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SiteNode.class);
@@ -72,7 +74,7 @@ public final class SiteNode implements AutoCloseable {
 
   private final Thread supervisorThread;
   private final Thread storageThread;
-  private final Optional<Thread> monitorThread;
+  private final Optional<Thread> watcherThread;
   private volatile @Nullable Thread workerThread;
 
   private SiteNode(SiteContext site, DirectoryLock lock) {
@@ -82,8 +84,8 @@ public final class SiteNode implements AutoCloseable {
 
     supervisorThread = Thread.ofVirtual().name(siteId).unstarted(this::superviseRounds);
     storageThread = Thread.ofVirtual().name(siteId + "-storage").unstarted(site.storageMonitor());
-    monitorThread =
-        site.recordsMonitor()
+    watcherThread =
+        site.snapshotWatcher()
             .map(Thread.ofPlatform().daemon().name(siteId + "-records")::unstarted);
   }
 
@@ -108,8 +110,8 @@ public final class SiteNode implements AutoCloseable {
       ReleaseWarmUp.runAtStartUp(config, outbox, process.getSiteCount());
       var models = new ModelCache(directory);
       var training = new Training(config, plan);
-      Optional<RecordsMonitor> recordsMonitor =
-          RecordsMonitor.create(config, training, process.getReloadPermit());
+      Optional<SnapshotWatcher> snapshotWatcher =
+          SnapshotWatcher.create(config, training, process.getReloadPermit());
       Ledger ledger = Ledger.open(directory, siteId);
       var subscription = new RoundSubscription(config, upstream, () -> {});
       var storageMonitor =
@@ -122,7 +124,7 @@ public final class SiteNode implements AutoCloseable {
                   ledger::probeLog,
                   ledger::probeDatabase,
                   ledger::probeMark,
-                  () -> recordsMonitor.ifPresent(RecordsMonitor::probeFileSystem),
+                  () -> snapshotWatcher.ifPresent(SnapshotWatcher::probeFileSystem),
                   () -> CommandTrainer.probeDirectory(config),
                   training::probeTrainer,
                   models::probeDirectory),
@@ -141,7 +143,7 @@ public final class SiteNode implements AutoCloseable {
               process.getWorkspaces(),
               new Standby(),
               new TrialUpload(),
-              recordsMonitor,
+              snapshotWatcher,
               new UnpaidTrainingLimit(
                   () -> config.getRoster().getSettings().schedule().period(), System.nanoTime()),
               upstream,
@@ -151,7 +153,7 @@ public final class SiteNode implements AutoCloseable {
       site.subscription().start();
       node.supervisorThread.start();
       node.storageThread.start();
-      node.monitorThread.ifPresent(Thread::start);
+      node.watcherThread.ifPresent(Thread::start);
       return node;
     } catch (IOException | RuntimeException failure) {
       lock.close();
@@ -162,16 +164,21 @@ public final class SiteNode implements AutoCloseable {
   /**
    * Returns the site's own command, or else the readmission trainer on its records.
    *
-   * @throws IOException if the site's CSV file is invalid. It is read now, because a failure during
+   * @throws IOException if the site's records are invalid. They are read now, because a failure during
    *     a round would cost budget.
    */
   public static Trainer createTrainer(NodeConfig config) throws IOException {
+    return createTrainer(config, new SnapshotStore(config));
+  }
+
+  /** As {@link #createTrainer(NodeConfig)}, on the snapshot that {@code store} provides. */
+  public static Trainer createTrainer(NodeConfig config, SnapshotStore store) throws IOException {
     if (config.getTrainer().isPresent()) {
       if (config.getRoster().getSettings().optimizer() == Optimizer.CALIBRATED) {
         LOGGER.warn(
             "model.optimizer is \"calibrated\", so a site with [trainer] declines rounds, at no cost, unless 'nareva model publish' has started an averaging run");
       }
-      return new CommandTrainer(config, config.getTrainer().get());
+      return new CommandTrainer(config, config.getTrainer().get(), store);
     }
     if (!config.readInitialModel().map(ModelFile::isBuiltIn).orElse(true)) {
       throw new ConfigException(
@@ -182,15 +189,8 @@ public final class SiteNode implements AutoCloseable {
       case RecordsConfig.Synthetic(long seed, int hospitalIndex, int recordCount) ->
           createBuiltInTrainer(
               config, new SyntheticRecords(seed, hospitalIndex, recordCount, dimension));
-      case RecordsConfig.Csv(Path path) -> CsvTrainer.loadStableFile(config, path);
+      case RecordsConfig.Csv _ -> SnapshotTrainer.load(config, store.openSnapshot());
     };
-  }
-
-  /** Throws if the site would decline the records on which {@code trainer} has passed a trial. */
-  public static void requireStableRecords(NodeConfig config, Trainer trainer) throws IOException {
-    if (config.getRecords() instanceof RecordsConfig.Csv(Path file)) {
-      RecordsMonitor.requireStableRecords(file, config.getDataDirectory(), trainer);
-    }
   }
 
   public static Trainer createBuiltInTrainer(NodeConfig config, RecordSource records) {
@@ -217,7 +217,7 @@ public final class SiteNode implements AutoCloseable {
 
   /** Returns the state at the last poll of the records, without I/O. */
   public RecordsState getRecordsState() {
-    return site.recordsMonitor().map(RecordsMonitor::getPolledState).orElse(RecordsState.CURRENT);
+    return site.snapshotWatcher().map(SnapshotWatcher::getPolledState).orElse(RecordsState.CURRENT);
   }
 
   /** Returns false while a disk that fails, hangs or is full prevents a check-in. Does no I/O. */
@@ -225,11 +225,12 @@ public final class SiteNode implements AutoCloseable {
     return !site.storageMonitor().hasFailed() && site.storage().hasPassedLastCheck();
   }
 
-  /** Returns whether the records in use come from a CSV file with an invalid row. */
+  /** Returns whether the records in use come from an export with an invalid row. */
   public boolean hasInvalidRows() {
-    return site.training().getTrainer() instanceof CsvTrainer trainer
-        && (trainer.getSummary().getInvalidRowCount() > 0
-            || trainer.getSummary().findProblem().isPresent());
+    return SnapshotWatcher.findSnapshot(site.training().getTrainer())
+        .map(Snapshot::manifest)
+        .filter(manifest -> manifest.skippedRowCount() > 0 || manifest.problem() != null)
+        .isPresent();
   }
 
   /** Returns whether the region's leader has answered a heartbeat in the last 20 s. */
@@ -263,7 +264,7 @@ public final class SiteNode implements AutoCloseable {
     site.trialUpload().findRunningThread().ifPresent(SiteNode::stopThread);
     site.standby().findRunningThread().ifPresent(SiteNode::stopThread);
     site.subscription().close();
-    monitorThread.ifPresent(SiteNode::stopThread);
+    watcherThread.ifPresent(SiteNode::stopThread);
     site.retrial().findRunningThread().ifPresent(SiteNode::stopThread);
     site.training().close();
     site.storageMonitor().awaitTermination();

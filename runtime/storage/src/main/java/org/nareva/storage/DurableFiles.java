@@ -132,7 +132,7 @@ public final class DurableFiles {
   /** Fsyncs every file and directory under {@code root}, for files that a library has written. */
   public static void syncRecursively(Path root) throws IOException {
     try (Stream<Path> paths = Files.walk(root)) {
-      for (Path path : paths.toList()) {
+      for (Path path : paths.filter(each -> !Files.isSymbolicLink(each)).toList()) {
         syncDirectory(path);
       }
     }

@@ -29,7 +29,10 @@ import org.nareva.model.Trainer;
 import org.nareva.records.CsvSummary;
 import org.nareva.site.SiteNode;
 import org.nareva.site.ledger.BudgetStatus;
-import org.nareva.site.records.CsvTrainer;
+import org.nareva.site.records.SnapshotStore;
+import org.nareva.site.records.SnapshotTrainer;
+import org.nareva.site.records.SnapshotWatcher;
+import org.nareva.records.Snapshot;
 import org.nareva.site.training.TrainerTrial;
 import org.nareva.storage.DurableFiles;
 
@@ -199,14 +202,27 @@ public final class LocalChecks {
   private static List<Diagnosis> checkTrainer(NodeConfig config) {
     boolean hasCommand = config.getTrainer().isPresent();
     String subject = hasCommand ? "trainer" : "records";
-    try {
-      Trainer trainer = SiteNode.createTrainer(config);
+    try (var store = SnapshotStore.createPreview(config)) {
+      Trainer trainer = SiteNode.createTrainer(config, store);
       Diagnosis margin =
           diagnoseMargin(TrainerTrial.measureTrial(config, trainer, /* sharesCores= */ false));
-      SiteNode.requireStableRecords(config, trainer);
-      if (trainer instanceof CsvTrainer csvTrainer) {
-        csvTrainer.close();
-        return List.of(diagnoseRecords(csvTrainer.getSummary()), margin);
+      Snapshot snapshot = SnapshotWatcher.findSnapshot(trainer).orElse(null);
+      if (trainer instanceof SnapshotTrainer builtIn) {
+        builtIn.close();
+      }
+      if (snapshot != null && !store.isCurrent(snapshot)) {
+        return List.of(Diagnosis.fail("records", store.describeChangeInPlace()), margin);
+      }
+      if (trainer instanceof SnapshotTrainer builtIn) {
+        return List.of(
+            diagnoseRecords(builtIn.getSnapshot(), builtIn.listWarnings(), builtIn.hasOneOutcome()),
+            margin);
+      }
+      if (snapshot != null && !snapshot.manifest().columns().isEmpty()) {
+        return List.of(
+            diagnoseRecords(snapshot, snapshot.manifest().warnings(), /* hasOneOutcome= */ false),
+            Diagnosis.pass(subject, "the command passed its trial"),
+            margin);
       }
       return List.of(
           hasCommand
@@ -239,18 +255,18 @@ public final class LocalChecks {
             detail + "; raise training_duration in policy.toml, or the federation's deadline");
   }
 
-  private static Diagnosis diagnoseRecords(CsvSummary summary) {
+  private static Diagnosis diagnoseRecords(Snapshot snapshot, List<String> warnings, boolean hasOneOutcome) {
     String detail =
-        summary.listWarnings().stream()
+        warnings.stream()
             .map(message -> "; " + message)
-            .collect(Collectors.joining("", summary.getRecordCount() + " valid rows", ""));
-    if (summary.findProblem().isPresent()) {
+            .collect(Collectors.joining("", snapshot.manifest().recordCount() + " valid rows", ""));
+    if (snapshot.manifest().problem() != null) {
       return Diagnosis.fail("records", detail);
     }
-    if (summary.getMinorityClassCount() == 0) {
+    if (hasOneOutcome) {
       return Diagnosis.warn("records", detail + "; all have the same outcome, so check the label");
     }
-    return summary.hasDoubtfulRows()
+    return !warnings.isEmpty()
         ? Diagnosis.warn("records", detail)
         : Diagnosis.pass("records", detail);
   }

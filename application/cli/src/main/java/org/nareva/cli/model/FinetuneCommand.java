@@ -50,7 +50,7 @@ final class FinetuneCommand extends ScoringCommand {
     CsvSummary summary;
     try (var records =
         EncodedRecords.encodeFile(
-            new CsvRecords(csvFile, schema, featureMap),
+            new CsvRecords(csvFile, schema, featureMap).withDeclaration(declaration),
             output.toAbsolutePath().resolveSibling(""))) {
       summary = records.getSummary();
       float[] priorMean =
@@ -88,7 +88,7 @@ final class FinetuneCommand extends ScoringCommand {
           .getErr()
           .println("Without --patient-id, each row counts as another patient.");
     }
-    var source = new CsvRecords(csvFile, schema, featureMap);
+    var source = new CsvRecords(csvFile, schema, featureMap).withDeclaration(declaration);
     // Reading the id column skips the rows with an unreadable id, which are records too.
     LongStream.Builder lineBuilder = LongStream.builder();
     IntStream.Builder idHashBuilder = IntStream.builder();

@@ -41,7 +41,7 @@ final class PredictCommand extends ScoringCommand {
       throw new IllegalArgumentException(
           "--explain must be 0 to %d, not %d".formatted(MAX_FEATURE_COUNT, featureCount));
     }
-    CsvRecords records = CsvRecords.createUnlabelled(csvFile, schema, featureMap);
+    CsvRecords records = CsvRecords.createUnlabelled(csvFile, schema, featureMap).withDeclaration(declaration);
     // The last row can reject the file, and so show that earlier scores would be wrong.
     records.readRows(idColumns, _ -> {}, (_, _) -> {});
     var output = new CsvOutput(out);
@@ -59,11 +59,7 @@ final class PredictCommand extends ScoringCommand {
                     row.extraCells(),
                     featureCount == 0 ? List.of() : explainer.listContributions(row));
               },
-              (row, ids) -> {
-                if (row.kind() != SkippedRow.Kind.ANNOTATION) {
-                  writeRow(output, row.line(), "", ids, List.of());
-                }
-              });
+              (row, ids) -> writeRow(output, row.line(), "", ids, List.of()));
       explainer
           .describeUnseenCodes()
           .map(Output::toSingleLine)

@@ -22,6 +22,7 @@ import org.nareva.model.evaluation.ScoreExplainer;
 import org.nareva.model.hospital.RiskCalibration;
 import org.nareva.records.CsvSummary;
 import org.nareva.records.FeatureMap;
+import org.nareva.records.Declaration;
 import org.nareva.records.RecordSchema;
 import org.nareva.storage.OutputFiles;
 import org.nareva.tensors.FloatTensors;
@@ -37,7 +38,7 @@ abstract class ScoringCommand extends VersionCommand {
       index = "1",
       paramLabel = "CSV",
       description =
-          "Records with the model's columns, or - for standard input. CONFIG may be a model file.")
+          "A CSV, gzipped CSV or Parquet file with the model's columns, a site's snapshot, or - for standard input. CONFIG may be a model file.")
   Path csvArgument;
 
   /** The argument, or a private temporary copy of a pipe. */
@@ -52,6 +53,14 @@ abstract class ScoringCommand extends VersionCommand {
       paramLabel = "FILE",
       description = "Use this file instead of a download.")
   @Nullable Path modelFile;
+
+  @Option(
+      names = "--declaration",
+      paramLabel = "FILE",
+      description = "The export's records.toml. Default: the site's, if CONFIG is a site.")
+  @Nullable Path declarationFile;
+
+  Declaration declaration = Declaration.NONE;
 
   abstract CsvSummary scoreRecords(float[] weights, RecordSchema schema, PrintWriter out)
       throws IOException;
@@ -87,6 +96,9 @@ abstract class ScoringCommand extends VersionCommand {
   public Integer call() throws IOException, InterruptedException {
     RecordSchema schema = isModelFile(options.path) ? loadStandaloneModel() : loadFederationModel();
     featureMap = FeatureMap.fromModel(model, schema);
+    if (declarationFile != null) {
+      declaration = Declaration.read(declarationFile);
+    }
     if (printsProbabilities()
         && (description.privacy() != ModelDescription.Privacy.UNNOISED
             || RiskCalibration.hasLabel(model))) {
@@ -157,6 +169,7 @@ abstract class ScoringCommand extends VersionCommand {
   private RecordSchema loadFederationModel() throws IOException, InterruptedException {
     NodeConfig config = options.loadConfig();
     RecordSchema schema = requireSchema(config);
+    declaration = Declaration.readIfPresent(config.getFile().resolveSibling(Declaration.FILE_NAME));
     model = readWeights(config);
     description =
         ModelDescriptions.create(

@@ -22,7 +22,8 @@ import org.nareva.config.TrainerConfig;
 import org.nareva.model.ModelFile;
 import org.nareva.model.Trainer;
 import org.nareva.records.TimeBudget;
-import org.nareva.site.records.RecordsPath;
+import org.nareva.records.Snapshot;
+import org.nareva.site.records.SnapshotStore;
 import org.nareva.site.storage.SiteStorage;
 import org.nareva.storage.DurableFiles;
 import org.nareva.tensors.FloatTensors;
@@ -49,30 +50,27 @@ public final class CommandTrainer implements Trainer {
   private final TrainerConfig config;
   private final TrainerSandbox sandbox;
   private final Path directory;
-  private final Optional<RecordsPath> records;
-  private final Optional<FileStamp> initialRecordsStamp;
+  private final Optional<Snapshot> snapshot;
   private volatile boolean needsProbe;
 
   public CommandTrainer(NodeConfig node, TrainerConfig config) throws IOException {
+    this(node, config, new SnapshotStore(node));
+  }
+
+  public CommandTrainer(NodeConfig node, TrainerConfig config, SnapshotStore store)
+      throws IOException {
     this.node = node;
     this.config = config;
     directory = node.getDataDirectory().resolve(DIRECTORY_NAME);
     DurableFiles.createDirectories(directory); // This can create the ledger's directory too.
-    sandbox = new TrainerSandbox(node, config);
-    records =
-        node.getRecords() instanceof RecordsConfig.Csv(Path file)
-            ? Optional.of(new RecordsPath(file, node.getDataDirectory()))
-            : Optional.empty();
-    initialRecordsStamp = records.map(RecordsPath::readStamp);
+    TrainerSandbox.requireSeparateRecords(node, config);
+    snapshot = store.hasSource() ? Optional.of(store.openSnapshot()) : Optional.empty();
+    sandbox = new TrainerSandbox(node, config, snapshot.map(Snapshot::directory));
   }
 
-  public Optional<RecordsPath> getRecords() {
-    return records;
-  }
-
-  /** Returns the stamp of the records from before the start-up trial. */
-  public Optional<FileStamp> getInitialRecordsStamp() {
-    return initialRecordsStamp;
+  /** Returns nothing if the site has no records, or names a pipe, a socket or a device. */
+  public Optional<Snapshot> getSnapshot() {
+    return snapshot;
   }
 
   @Override
@@ -88,15 +86,10 @@ public final class CommandTrainer implements Trainer {
       ProcessBuilder builder =
           createBuilder(sandbox.createCommand(run, TrainerProcess.wrapCommand(config.command())));
       builder.environment().putAll(createRunEnvironment(run, round, budget));
-      try {
-        return TrainerProcess.run(
-                builder, getLogFile(node, round), (input, size) -> readUpdate(input, size, model))
-            .orElseThrow(
-                () -> new IOException("the command wrote no regular file at NAREVA_OUTPUT"));
-      } finally {
-        // Here the training duration hides the time that a directory's stamp takes.
-        records.ifPresent(RecordsPath::readStamp);
-      }
+      return TrainerProcess.run(
+              builder, getLogFile(node, round), (input, size) -> readUpdate(input, size, model))
+          .orElseThrow(
+              () -> new IOException("the command wrote no regular file at NAREVA_OUTPUT"));
     } catch (IOException | InterruptedException e) {
       if (e instanceof TrainerSetupException && round != TrainerTrial.ROUND) {
         needsProbe = true;
@@ -167,7 +160,7 @@ public final class CommandTrainer implements Trainer {
     environment.put("NAREVA_CLIP_NORM", Double.toString(settings.clipNorm()));
     environment.put("NAREVA_SITE", node.getSelf().id());
     if (node.getRecords() instanceof RecordsConfig.Csv(Path path)) {
-      environment.put("NAREVA_RECORDS", path.toString());
+      environment.put("NAREVA_RECORDS", snapshot.map(Snapshot::getRecordsPath).orElse(path).toString());
     }
     return environment;
   }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.nareva.config.NodeConfig;
-import org.nareva.site.records.ReloadPolicy;
 import org.nareva.storage.ExponentialBackoff;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +39,7 @@ public final class TrainerRetrial {
   }
 
   private void runTrials() {
-    var backoff = new ExponentialBackoff(training.getDuration(), ReloadPolicy.RETRY_DELAY);
+    var backoff = new ExponentialBackoff(training.getDuration(), TrainerTrial.MAX_RETRY_DELAY);
     try {
       while (!passesTrial()) {
         backoff.sleep();

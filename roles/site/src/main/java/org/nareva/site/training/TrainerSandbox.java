@@ -74,7 +74,7 @@ public final class TrainerSandbox {
   private final List<String> prefix = new ArrayList<>(LAUNCHER);
 
   /** Throws {@link ConfigException} if bubblewrap is missing or a path would expose the node. */
-  TrainerSandbox(NodeConfig node, TrainerConfig config) throws IOException {
+  TrainerSandbox(NodeConfig node, TrainerConfig config, Optional<Path> snapshotDirectory) throws IOException {
     this.config = config;
     scratchSize =
         ((long) config.scratchMebibytes() << 20)
@@ -93,9 +93,20 @@ public final class TrainerSandbox {
                         "the trainer's sandbox needs bwrap on PATH; install the package bubblewrap, 0.8 or later"));
     prefix.add(program.toString());
     prefix.addAll(ISOLATION_OPTIONS);
-    for (Path path : listReadablePaths(node, config)) {
+    for (Path path : listReadablePaths(node, config, snapshotDirectory.isPresent())) {
       requireSeparate(path, node);
       prefix.addAll(List.of("--ro-bind", path.toString(), path.toString()));
+    }
+    snapshotDirectory.ifPresent(
+        path -> prefix.addAll(List.of("--ro-bind", path.toString(), path.toString())));
+  }
+
+  /** Throws if a snapshot of the site's records would give the sandbox the node's keys or data. */
+  static void requireSeparateRecords(NodeConfig node, TrainerConfig config) throws IOException {
+    if (config.sandbox() != TrainerConfig.Sandbox.NONE
+        && node.getRecords() instanceof RecordsConfig.Csv(Path path)
+        && Files.exists(path)) {
+      requireSeparate(path, node);
     }
   }
 
@@ -136,12 +147,12 @@ public final class TrainerSandbox {
     return command;
   }
 
-  private static List<Path> listReadablePaths(NodeConfig node, TrainerConfig config) {
+  private static List<Path> listReadablePaths(NodeConfig node, TrainerConfig config, boolean hasSnapshot) {
     List<Path> paths = new ArrayList<>();
     SYSTEM_PATHS.stream().map(Path::of).filter(Files::exists).forEach(paths::add);
     paths.add(config.directory());
     paths.addAll(config.readPaths());
-    if (node.getRecords() instanceof RecordsConfig.Csv(Path path)) {
+    if (!hasSnapshot && node.getRecords() instanceof RecordsConfig.Csv(Path path)) {
       paths.add(path);
     }
     // A path below another is already visible, and may be a link that cannot be a mount point.

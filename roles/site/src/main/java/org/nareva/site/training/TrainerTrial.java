@@ -17,9 +17,10 @@ import org.nareva.config.TrainerConfig;
 import org.nareva.model.ModelFile;
 import org.nareva.model.Trainer;
 import org.nareva.privacy.Release;
+import org.nareva.records.Snapshot;
 import org.nareva.site.SiteNode;
-import org.nareva.site.records.CsvTrainer;
-import org.nareva.site.records.ReloadPolicy;
+import org.nareva.site.records.SnapshotTrainer;
+import org.nareva.site.records.SnapshotStore;
 import org.nareva.site.release.ReleaseSchedule;
 import org.nareva.storage.ExponentialBackoff;
 import org.nareva.tensors.FloatTensors;
@@ -57,6 +58,8 @@ public final class TrainerTrial {
 
   /** Covers reading a CSV file of several hundred thousand records, and the trial. */
   public static final Duration MIN_START_UP_TIME = Duration.ofSeconds(8);
+
+  public static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(5);
 
   private static final Duration FIRST_RETRY_DELAY = Duration.ofSeconds(1);
   private static final int SAFETY_FACTOR = 3;
@@ -147,7 +150,7 @@ public final class TrainerTrial {
   static TrainingPlan runWithRetries(NodeConfig config, Trainer initialTrainer, boolean sharesCores)
       throws IOException, InterruptedException {
     Trainer trainer = initialTrainer;
-    var backoff = new ExponentialBackoff(FIRST_RETRY_DELAY, ReloadPolicy.RETRY_DELAY);
+    var backoff = new ExponentialBackoff(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
     while (true) {
       try {
         return run(config, trainer, sharesCores);
@@ -160,17 +163,19 @@ public final class TrainerTrial {
     }
   }
 
-  /** Keeps {@code trainer} if its changed file is invalid, since an export may be in progress. */
+  /** Keeps {@code trainer} if the new export is rejected. */
   private static Trainer reloadChangedRecords(NodeConfig config, Trainer trainer)
       throws IOException {
-    if (!(trainer instanceof CsvTrainer previous)
-        || !(config.getRecords() instanceof RecordsConfig.Csv(Path file))
-        || previous.getStamp().equals(FileStamp.read(file))) {
+    if (!(trainer instanceof SnapshotTrainer previous)) {
       return trainer;
     }
     Trainer reloaded;
     try {
-      reloaded = CsvTrainer.loadStableFile(config, file);
+      Snapshot snapshot = new SnapshotStore(config).openSnapshot();
+      if (snapshot.equals(previous.getSnapshot())) {
+        return trainer;
+      }
+      reloaded = SnapshotTrainer.load(config, snapshot);
     } catch (IOException e) {
       LOGGER.error("{} cannot reload its records: {}", config.getSelf().id(), e.getMessage());
       return trainer;

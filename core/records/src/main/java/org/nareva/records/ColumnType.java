@@ -1,0 +1,21 @@
+package org.nareva.records;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/** What the cells of a column hold. */
+public enum ColumnType {
+  CATEGORY,
+  NUMBER,
+  CODE_LIST,
+  LABEL,
+  PATIENT_ID,
+  /** Copied without a check. */
+  TEXT;
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,93 @@
+package org.nareva.records;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits a line into the fields of RFC 4180. White space may surround a quoted field. A quote is
+ * text unless it opens a field and another closes it. A CSV library would search the following
+ * lines for that one, so that one patient's cell could consume other patients' rows.
+ */
+final class FieldSplitter {
+  /** Supplies the next line of a quoted field, or null if the field must end in this one. */
+  interface Continuation {
+    @Nullable String readLine() throws IOException;
+  }
+
+  /**
+   * The result of a split.
+   *
+   * @param strayQuoteIndex the first field whose opening quote is text, or -1
+   * @param hasOpenQuote whether such a field had no further quote, so that it may continue below
+   */
+  record Fields(List<String> values, int strayQuoteIndex, boolean hasOpenQuote) {}
+
+  private final char separator;
+  private final boolean hasQuoting;
+
+  FieldSplitter(char separator, boolean hasQuoting) {
+    this.separator = separator;
+    this.hasQuoting = hasQuoting;
+  }
+
+  Fields splitLine(String firstLine, Continuation continuation) throws IOException {
+    var text = new StringBuilder(firstLine);
+    List<String> values = new ArrayList<>();
+    int strayQuoteIndex = -1;
+    boolean hasOpenQuote = false;
+    int end = -1;
+    do {
+      int start = end + 1;
+      int opening = skipPadding(text, start);
+      if (hasQuoting && opening < text.length() && text.charAt(opening) == '"') {
+        int closing = findClosingQuote(text, opening + 1, continuation);
+        end = closing < 0 ? -1 : skipPadding(text, closing + 1);
+        if (closing >= 0 && isFieldEnd(text, end)) {
+          values.add(text.substring(opening + 1, closing).replace("\"\"", "\""));
+          continue;
+        }
+        hasOpenQuote |= closing < 0 || text.length() > firstLine.length();
+        strayQuoteIndex = strayQuoteIndex < 0 ? values.size() : strayQuoteIndex;
+      }
+      end = start;
+      while (!isFieldEnd(text, end)) {
+        end++;
+      }
+      values.add(text.substring(start, end));
+    } while (end < text.length());
+    return new Fields(values, strayQuoteIndex, hasOpenQuote);
+  }
+
+  /** Returns the index of the first quote from {@code start} that is not doubled, or -1. */
+  private static int findClosingQuote(StringBuilder text, int start, Continuation continuation)
+      throws IOException {
+    for (int index = start; ; index++) {
+      if (index == text.length()) {
+        String line = text.length() > LineReader.MAX_LINE_LENGTH ? null : continuation.readLine();
+        if (line == null) {
+          return -1;
+        }
+        text.append('\n').append(line);
+      } else if (text.charAt(index) == '"') {
+        if (index + 1 == text.length() || text.charAt(index + 1) != '"') {
+          return index;
+        }
+        index++;
+      }
+    }
+  }
+
+  private int skipPadding(StringBuilder text, int start) {
+    int index = start;
+    while (!isFieldEnd(text, index) && text.charAt(index) <= ' ') {
+      index++;
+    }
+    return index;
+  }
+
+  private boolean isFieldEnd(StringBuilder text, int index) {
+    return index == text.length() || text.charAt(index) == separator;
+  }
+}

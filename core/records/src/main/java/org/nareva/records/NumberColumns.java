@@ -1,0 +1,129 @@
+package org.nareva.records;
+
+import static org.nareva.records.NumberNotation.DECIMAL_COMMA;
+import static org.nareva.records.NumberNotation.DECIMAL_POINT;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.nareva.records.NumberParser.Measurement;
+
+/**
+ * Converts one table's numeric cells to their canonical text: empty, or a decimal number after an
+ * optional "&lt;" or "&gt;". A value depends on its row and the dialect only. Not thread-safe.
+ */
+final class NumberColumns {
+  /** A double holds every number of this many digits. */
+  private static final int MAX_PLAIN_LENGTH = 15;
+
+  static final String AMBIGUITY_ERROR =
+      "a number such as 1,234 or 1.234 is ambiguous in this file; declare decimal_separator, or"
+          + " export without thousands separators";
+
+  private final NumberNotation notation;
+  private final boolean isDeclared;
+  private final int encoding;
+  private boolean rowIsAmbiguous;
+  private boolean rowContradictsNotation;
+
+  /** The count of cells that are valid only in the other notation, less those only in this one. */
+  private long contradictionCount;
+
+  NumberColumns(RowSource source, Declaration declaration, int encoding) {
+    Character declared = source.isTyped() ? null : declaration.decimalSeparator();
+    isDeclared = declared != null;
+    boolean hasComma = declared == null ? source.getSeparator() == ';' : declared == ',';
+    notation = hasComma ? DECIMAL_COMMA : DECIMAL_POINT;
+    this.encoding = encoding;
+  }
+
+  /** Returns the number of a canonical cell that is not empty. */
+  static double parseCanonical(String cell) {
+    return Double.parseDouble(cell.substring(getComparator(cell).length()));
+  }
+
+  static String getComparator(String cell) {
+    return cell.startsWith("<") || cell.startsWith(">") ? cell.substring(0, 1) : "";
+  }
+
+  /** Returns the count of digits after the point if {@code cell} is like 12 or -1.5, or else -1. */
+  static int countPlainDecimals(String cell) {
+    int pointIndex = -1;
+    int start = cell.startsWith("-") ? 1 : 0;
+    for (int index = start; index < cell.length(); index++) {
+      char character = cell.charAt(index);
+      if (character == '.' && pointIndex < 0 && index > start && index < cell.length() - 1) {
+        pointIndex = index;
+      } else if (character < '0' || character > '9') {
+        return -1;
+      }
+    }
+    return cell.length() == start ? -1 : pointIndex < 0 ? 0 : cell.length() - 1 - pointIndex;
+  }
+
+  String describeNotation() {
+    return notation == DECIMAL_POINT ? "decimal point" : "decimal comma";
+  }
+
+  void startRow() {
+    rowIsAmbiguous = false;
+    rowContradictsNotation = false;
+  }
+
+  /** Returns whether a number of this row was read as a fraction only because of the dialect. */
+  boolean isRowAmbiguous() {
+    return rowIsAmbiguous;
+  }
+
+  boolean doesRowContradictNotation() {
+    return rowContradictsNotation;
+  }
+
+  boolean doesTableContradictNotation() {
+    return contradictionCount > 0;
+  }
+
+  String normalizeCell(String cell) throws InvalidCellException {
+    int decimalCount = cell.length() > MAX_PLAIN_LENGTH ? -1 : countPlainDecimals(cell);
+    if (cell.isEmpty() || decimalCount == 0) {
+      return cell;
+    }
+    if (decimalCount > 0 && notation == DECIMAL_POINT && (isDeclared || decimalCount != 3)) {
+      contradictionCount--;
+      return cell;
+    }
+    Optional<Measurement> parsed =
+        NumberParser.parseCell(encoding >= 4 ? NumberParser.rewritePowerOfTen(cell) : cell);
+    if (parsed.isEmpty()) {
+      return "";
+    }
+    double value = selectValue(parsed.get());
+    return parsed.get().comparator() + (encoding >= 5 ? NumberParser.roundNumber(value) : value);
+  }
+
+  /** Never reads 1.234 as 1234 without a declaration. */
+  private double selectValue(Measurement measurement) throws InvalidCellException {
+    boolean hasPoint = notation == DECIMAL_POINT;
+    @Nullable Double own = hasPoint ? measurement.withPoint() : measurement.withComma();
+    @Nullable Double other = hasPoint ? measurement.withComma() : measurement.withPoint();
+    if (own == null) {
+      if (other == null || isDeclared) {
+        throw new InvalidCellException(
+            other == null
+                ? "expected a number or an empty cell"
+                : "the number does not have the declared decimal_separator");
+      }
+      rowContradictsNotation = true;
+      contradictionCount++;
+      return other;
+    }
+    if (other == null) {
+      contradictionCount--;
+    } else if (!isDeclared && !own.equals(other)) {
+      if (Math.abs(own) > Math.abs(other)) {
+        throw new InvalidCellException(AMBIGUITY_ERROR);
+      }
+      rowIsAmbiguous = true;
+    }
+    return own;
+  }
+}

@@ -1,0 +1,53 @@
+package org.nareva.records;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One pass over the rows of an export, as text. Not thread-safe. */
+interface RowSource extends Closeable {
+  /**
+   * A row that is not empty.
+   *
+   * @param line its first line in a CSV file, or its number from 1 in any other source
+   * @param fields one for each name, unless there is an {@code error}
+   * @param error why the row does not have the table's structure
+   * @param strayQuoteIndex the first field whose opening quote was read as text, or -1
+   */
+  record Row(long line, List<String> fields, @Nullable String error, int strayQuoteIndex) {
+    Row(long line, List<String> fields) {
+      this(line, fields, null, -1);
+    }
+
+    static Row createMalformed(long line, String error) {
+      return new Row(line, List.of(), error, -1);
+    }
+  }
+
+  List<String> getNames();
+
+  /** Returns null after the last row. */
+  @Nullable Row readRow() throws IOException;
+
+  /** Describes the format, for the operator. */
+  String describeDialect();
+
+  /** Returns the field separator. A source that has none counts as comma-separated. */
+  default char getSeparator() {
+    return ',';
+  }
+
+  /** Returns whether the source has numeric types, so that no declared notation applies. */
+  default boolean isTyped() {
+    return true;
+  }
+
+  /** Returns the elements of {@code columns} that are not among {@code names}. */
+  static List<String> listMissingColumns(List<String> names, List<String> columns) {
+    List<String> normalized = names.stream().map(CellText::normalizeColumnName).toList();
+    return columns.stream()
+        .filter(column -> !normalized.contains(CellText.normalizeColumnName(column)))
+        .toList();
+  }
+}

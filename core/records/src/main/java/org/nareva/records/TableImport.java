@@ -1,0 +1,264 @@
+package org.nareva.records;
+
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.nareva.records.RecordTable.Column;
+import org.nareva.records.SkippedRow.Kind;
+
+/** Writes the valid rows of an export to a new {@link Snapshot}, in one pass. */
+public final class TableImport {
+  private static final int ROWS_PER_PROGRESS_REPORT = 1 << 16;
+
+  /** Which columns the snapshot gets. */
+  public sealed interface Target {
+    /** Those that the built-in trainer reads. */
+    record BuiltIn(RecordSchema schema, boolean isByPatient) implements Target {}
+
+    /** All. Only the id and the declared columns are checked. */
+    record OwnTrainer(String patientId) implements Target {}
+  }
+
+  public record Result(Snapshot snapshot, List<ColumnProfile> profiles) {}
+
+  private final RecordsInput input;
+  private final Declaration declaration;
+  private final ReadMode mode;
+  private final LongConsumer progress;
+  private final Writer tableWriter;
+  private final Writer skippedWriter;
+  private final StringBuilder rowText = new StringBuilder();
+  private final CsvSummary summary = new CsvSummary();
+  private final Map<String, ColumnType> typesByName = new LinkedHashMap<>();
+  private final List<ColumnProfile> profiles = new ArrayList<>();
+  private long rowCount;
+
+  private TableImport(
+      RecordsInput input,
+      Declaration declaration,
+      ReadMode mode,
+      LongConsumer progress,
+      Writer tableWriter,
+      Writer skippedWriter) {
+    this.input = input;
+    this.declaration = declaration;
+    this.mode = mode;
+    this.progress = progress;
+    this.tableWriter = tableWriter;
+    this.skippedWriter = skippedWriter;
+  }
+
+  /**
+   * Fills the empty {@code directory}, and passes the row count to {@code progress} meanwhile.
+   *
+   * @throws InvalidRecordsException if the export is rejected. An unattended import by patient is
+   *     rejected for no row's content.
+   */
+  public static Result importTable(
+      RecordsInput input,
+      Declaration declaration,
+      Target target,
+      ReadMode mode,
+      Path directory,
+      LongConsumer progress)
+      throws IOException {
+    if (mode == ReadMode.UNATTENDED && declaration.multilineCells()) {
+      throw new InvalidRecordsException(
+          input.getName(),
+          "with multiline_cells, one stray quote could hide other patients' rows, so only 'nareva records import' reads the file");
+    }
+    try (Writer tableWriter = openWriter(directory.resolve(Snapshot.TABLE_NAME));
+        Writer skippedWriter = openWriter(directory.resolve(Snapshot.SKIPPED_ROWS_NAME))) {
+      return new TableImport(input, declaration, mode, progress, tableWriter, skippedWriter)
+          .writeSnapshot(target, directory);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /** Unlike {@code Files.newBufferedWriter}, replaces an unpaired surrogate. */
+  private static Writer openWriter(Path file) throws IOException {
+    return new BufferedWriter(
+        new OutputStreamWriter(Files.newOutputStream(file), StandardCharsets.UTF_8), 1 << 16);
+  }
+
+  private Result writeSnapshot(Target target, Path directory) throws IOException {
+    String dialect =
+        switch (target) {
+          case Target.BuiltIn(RecordSchema schema, boolean isByPatient) ->
+              copyModelColumns(schema, isByPatient);
+          case Target.OwnTrainer(String patientId) -> copyAllColumns(patientId);
+        };
+    String problem = summary.findProblem().orElse(null);
+    boolean isByPatient = !(target instanceof Target.BuiltIn builtIn) || builtIn.isByPatient();
+    if (problem != null && (mode == ReadMode.ATTENDED || !isByPatient)) {
+      throw new InvalidRecordsException(input.getName(), problem);
+    }
+    var manifest =
+        new Snapshot.Manifest(
+            Snapshot.FORMAT,
+            input.getName(),
+            dialect,
+            Snapshot.TABLE_NAME,
+            typesByName,
+            summary.getRecordCount(),
+            summary.getInvalidRowCount(),
+            summary.listWarnings(),
+            problem);
+    return new Result(Snapshot.write(directory, manifest), profiles);
+  }
+
+  /** Returns the dialect. */
+  private String copyModelColumns(RecordSchema schema, boolean isByPatient) throws IOException {
+    List<Column> columns = CsvRecords.listColumns(schema, /* hasLabel= */ true);
+    int labelIndex = columns.size() - 1;
+    if (isByPatient) {
+      columns.add(new Column(Objects.requireNonNull(schema.patientId()), ColumnType.PATIENT_ID));
+      RowSource.listMissingColumns(
+              columns.stream().map(Column::name).toList(),
+              List.copyOf(schema.listSubgroups().keySet()))
+          .forEach(name -> columns.add(new Column(name, ColumnType.CATEGORY)));
+    }
+    columns.forEach(column -> profiles.add(new ColumnProfile(column)));
+    try (var table = RecordTable.open(input, declaration, schema, columns, mode)) {
+      writeHeader(columns);
+      var encoder = new RowEncoder(schema, /* hasLabel= */ true, FeatureMap.createRaw(1, schema), summary);
+      var record = new EncodedRecord(1);
+      table.visitRows(
+          (line, cells, _) -> {
+            SkippedRow skippedRow = encoder.encodeRow(line, cells, record).orElse(null);
+            if (skippedRow != null) {
+              skipRow(skippedRow);
+            } else if (writeRow(line, List.of(cells), columns, isByPatient ? labelIndex + 1 : -1)) {
+              summary.addRecord(record);
+              for (int index = 0; index < cells.length; index++) {
+                ColumnProfile profile = profiles.get(index);
+                if (index == labelIndex) {
+                  profile.addLabel(record.isPositive());
+                } else if (index < labelIndex && profile.getType() != ColumnType.NUMBER) {
+                  profile.addCodes(encoder.getRowFeatures().get(index));
+                } else {
+                  profile.addCell(cells[index]);
+                }
+              }
+            }
+          },
+          this::skipRow,
+          summary);
+      return table.describeDialect();
+    }
+  }
+
+  /** Returns the dialect. */
+  private String copyAllColumns(String patientId) throws IOException {
+    List<Column> checked = new ArrayList<>(List.of(new Column(patientId, ColumnType.PATIENT_ID)));
+    RowSource.listMissingColumns(
+            List.of(patientId), List.copyOf(new TreeSet<>(declaration.columns().keySet())))
+        .forEach(name -> checked.add(new Column(name, declaration.getRules(name).resolveType())));
+    try (var table = RecordTable.open(input, declaration, null, checked, mode)) {
+      List<Column> columns = new ArrayList<>();
+      table.getNames().forEach(name -> columns.add(new Column(name, ColumnType.TEXT)));
+      for (int index = 0; index < checked.size(); index++) {
+        int field = table.getFieldIndex(index);
+        columns.set(field, new Column(columns.get(field).name(), checked.get(index).type()));
+      }
+      columns.forEach(column -> profiles.add(new ColumnProfile(column)));
+      writeHeader(columns);
+      var record = new EncodedRecord(1);
+      table.visitRows(
+          (line, cells, fields) -> {
+            record.reset(line);
+            List<String> values = new ArrayList<>(fields);
+            for (int index = 0; index < cells.length; index++) {
+              values.set(table.getFieldIndex(index), cells[index]);
+            }
+            if (writeRow(line, values, columns, table.getFieldIndex(0))) {
+              summary.addRecord(record);
+              for (int index = 0; index < values.size(); index++) {
+                profiles.get(index).addCell(values.get(index));
+              }
+            }
+          },
+          this::skipRow,
+          summary);
+      return table.describeDialect();
+    }
+  }
+
+  private void writeHeader(List<Column> columns) throws IOException {
+    columns.forEach(column -> typesByName.put(column.name(), column.type()));
+    formatRow(Snapshot.PATIENT_COLUMN, columns.stream().map(Column::name).toList());
+    tableWriter.append(rowText);
+  }
+
+  /** Returns false if the row is skipped. With an {@code idIndex} of -1, rows have no patient. */
+  private boolean writeRow(long line, List<String> cells, List<Column> columns, int idIndex)
+      throws IOException {
+    @Nullable String idColumn = idIndex < 0 ? null : columns.get(idIndex).name();
+    try {
+      formatRow(idIndex < 0 ? "" : PatientIds.normalizeId(cells.get(idIndex)), cells);
+    } catch (InvalidCellException e) {
+      skipRow(new SkippedRow(line, Kind.INVALID, idColumn, String.valueOf(e.getMessage())));
+      return false;
+    }
+    // A character has at most 3 bytes, and the snapshot's reader must accept every row.
+    if (rowText.length() > LineReader.MAX_LINE_LENGTH / 3
+        && rowText.toString().getBytes(StandardCharsets.UTF_8).length > LineReader.MAX_LINE_LENGTH) {
+      skipRow(new SkippedRow(line, Kind.INVALID, null, "the row is longer than 1 MiB"));
+      return false;
+    }
+    tableWriter.append(rowText);
+    countRow();
+    return true;
+  }
+
+  private void formatRow(String patient, List<String> cells) {
+    rowText.setLength(0);
+    appendCell(patient);
+    for (String cell : cells) {
+      rowText.append(',');
+      appendCell(cell);
+    }
+    rowText.append('\n');
+  }
+
+  private void appendCell(String cell) {
+    for (int index = 0; index < cell.length(); index++) {
+      char character = cell.charAt(index);
+      if (character == ',' || character == '"' || character < ' ') {
+        rowText.append('"').append(cell.replace("\"", "\"\"")).append('"');
+        return;
+      }
+    }
+    rowText.append(cell);
+  }
+
+  private void skipRow(SkippedRow row) {
+    summary.addSkippedRow(row);
+    countRow();
+    try {
+      skippedWriter.append(row.toString()).append('\n');
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void countRow() {
+    if (++rowCount % ROWS_PER_PROGRESS_REPORT == 0) {
+      progress.accept(rowCount);
+    }
+  }
+}

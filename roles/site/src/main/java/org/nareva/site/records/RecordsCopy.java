@@ -1,0 +1,65 @@
+package org.nareva.site.records;
+
+import java.io.IOException;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.Map;
+import org.nareva.records.Snapshot;
+
+/** The snapshot of an own trainer's file or directory, whose format the site does not know. */
+final class RecordsCopy {
+  private static final String DIRECTORY_NAME = "copy";
+
+  private RecordsCopy() {}
+
+  /** Keeps a link below {@code source} as a link, since its target may be the node's key. */
+  static Snapshot copyRecords(Path source, Path name, Path dataDirectory, Path directory)
+      throws IOException {
+    Path root = source.toRealPath();
+    Path target = Files.createDirectory(directory.resolve(DIRECTORY_NAME)).resolve(name);
+    Files.walkFileTree(
+        root,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes)
+              throws IOException {
+            if (SourceStamp.isDataDirectory(path, dataDirectory)
+                || Files.isSameFile(path, directory)) {
+              return FileVisitResult.SKIP_SUBTREE;
+            }
+            Files.createDirectory(target.resolve(root.relativize(path)));
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFile(Path path, BasicFileAttributes attributes)
+              throws IOException {
+            Path copy = target.resolve(root.relativize(path));
+            if (attributes.isSymbolicLink()) {
+              Path linked = path.resolveSibling(Files.readSymbolicLink(path)).normalize();
+              Files.createSymbolicLink(
+                  copy, linked.startsWith(root) ? target.resolve(root.relativize(linked)) : linked);
+            } else if (attributes.isRegularFile()) {
+              Files.copy(path, copy);
+            }
+            return FileVisitResult.CONTINUE;
+          }
+        });
+    return Snapshot.write(
+        directory,
+        new Snapshot.Manifest(
+            Snapshot.FORMAT,
+            source.toString(),
+            "unchanged copy",
+            directory.relativize(target).toString(),
+            Map.of(),
+            /* recordCount= */ 0,
+            /* skippedRowCount= */ 0,
+            List.of(),
+            /* problem= */ null));
+  }
+}

@@ -1,0 +1,84 @@
+package org.nareva.site.records;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.PrivacyUnit;
+import org.nareva.config.Settings;
+import org.nareva.model.Trainer;
+import org.nareva.model.patient.PatientTrainer;
+import org.nareva.records.CsvRecords;
+import org.nareva.records.EncodedRecords;
+import org.nareva.records.Snapshot;
+import org.nareva.records.TimeBudget;
+import org.nareva.site.SiteNode;
+import org.nareva.tensors.FloatTensors;
+
+/** The built-in trainer on a snapshot, whose records it encodes once. */
+public final class SnapshotTrainer implements Trainer, Closeable {
+  private final Snapshot snapshot;
+  private final EncodedRecords records;
+  private final Trainer trainer;
+
+  private SnapshotTrainer(NodeConfig config, Snapshot snapshot, EncodedRecords records) {
+    this.snapshot = snapshot;
+    this.records = records;
+    trainer = SiteNode.createBuiltInTrainer(config, records);
+  }
+
+  public static SnapshotTrainer load(NodeConfig config, Snapshot snapshot) throws IOException {
+    Settings settings = config.getRoster().getSettings();
+    var source =
+        new CsvRecords(
+            snapshot.directory(),
+            Objects.requireNonNull(settings.records()),
+            settings.createTrainingMap());
+    return new SnapshotTrainer(
+        config,
+        snapshot,
+        EncodedRecords.encodeFile(
+            source,
+            SnapshotStore.findScratchDirectory(config),
+            settings.unit() == PrivacyUnit.PATIENT));
+  }
+
+  public Snapshot getSnapshot() {
+    return snapshot;
+  }
+
+  /** Returns the import's warnings, and those about patients with too many rows. */
+  public List<String> listWarnings() {
+    return Stream.concat(
+            snapshot.manifest().warnings().stream(),
+            records.getSummary().describeTruncatedPatients().stream())
+        .toList();
+  }
+
+  public boolean hasOneOutcome() {
+    return records.getSummary().getMinorityClassCount() == 0;
+  }
+
+  @Override
+  public float[] computeUpdate(float[] model, long round) throws Exception {
+    return trainer.computeUpdate(model, round);
+  }
+
+  @Override
+  public float[] computeUpdate(FloatTensors model, long round, TimeBudget budget) throws Exception {
+    return trainer.computeUpdate(model, round, budget);
+  }
+
+  @Override
+  public Optional<PatientTrainer> findPatientTrainer() {
+    return trainer.findPatientTrainer();
+  }
+
+  @Override
+  public void close() throws IOException {
+    records.close();
+  }
+}
