@@ -220,32 +220,6 @@ def test_one_patient_changes_the_sum_by_at_most_the_clip_norm(
     assert change == pytest.approx(expected, abs=1e-3)
 
 
-@pytest.mark.parametrize(
-    "added_lines",
-    [
-        ["7,9", "007,9", " 7 ,9", "7.0,9"],
-        ["ab7,9", "AB7,9"],
-        ["7,9", ",9", "NULL,9", "#REF!,9", "1.23E+11,9"],
-        ["7,9", '7,"9', "7", "7," + "9" * 200_000],
-    ],
-    ids=["number", "case", "invalid_id", "malformed"],
-)
-def test_lines_of_one_patient_add_one_clipped_update(
-    output: Path, monkeypatch: pytest.MonkeyPatch, added_lines: list[str]
-) -> None:
-    monkeypatch.setenv("NAREVA_UNIT", "patient")
-    monkeypatch.setenv("NAREVA_CLIP_NORM", "1")
-    records = output.with_name("records.csv")
-    records.write_text("\n".join(["mrn,value", "1,0.25", *added_lines, "0,0.5", "1,0.25"]))
-    nareva.run_patient_trainer(
-        lambda _: (
-            {"scale": sum(float(row["value"]) for row in rows)}
-            for rows in nareva.read_patients(records, "mrn")
-        )
-    )
-    assert float(load_file(output)["scale"]) == pytest.approx(1 + 0.93)
-
-
 def test_sum_of_400000_patients_is_not_projected(
     output: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -264,14 +238,6 @@ def test_sums_a_sparse_gradient(output: Path, monkeypatch: pytest.MonkeyPatch) -
     nareva.run_patient_trainer(lambda _: [{"weight": sparse}])
 
     assert load_file(output)["weight"].tolist() == [[0, 0, 0], [0.5, 0, 0]]
-
-
-def test_read_patients_names_a_missing_id_column(tmp_path: Path) -> None:
-    records = tmp_path / "records.csv"
-    records.write_text("mrn;value\n1;2\n")
-    with pytest.raises(ValueError, match="split at ',', has no column 'mrn'"):
-        nareva.read_patients(records, "mrn", delimiter=",")
-    assert nareva.read_patients(records, "mrn", delimiter=";") == [[{"mrn": "1", "value": "2"}]]
 
 
 def test_rejects_more_patients_than_the_error_bound_covers(

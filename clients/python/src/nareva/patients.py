@@ -1,9 +1,6 @@
 """Trainers for the patient unit: one clipped update for each patient, summed."""
 
-import os
-import sys
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from pathlib import Path
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, TypeVar
 
 import numpy as np
@@ -59,40 +56,6 @@ def run_patient_trainer(
         get_variable("NAREVA_OUTPUT"),
         {"patient_sum": "true"},
     )
-
-
-def read_patients(
-    path: str | os.PathLike[str],
-    id_column: str,
-    *,
-    columns: Sequence[str] = (),
-    delimiter: str | None = None,
-    trailing_delimiter: bool = False,
-) -> list[list[dict[str, str]]]:
-    """Return each patient's rows from a CSV file, which is read as the built-in trainer reads it.
-
-    The header is the first row that names id_column and all columns. It determines the quoting,
-    and the delimiter if that is None. A row of totals, a malformed row, and a row whose id is
-    missing or rounded as in 1.23E+11 are omitted, and logged to standard error.
-
-    A row's keys are id_column and columns, however the header spells them. Without columns they are
-    the header's names, and a title that names id_column can be mistaken for the header. ValueError
-    is raised if the header has a key twice.
-
-    trailing_delimiter declares that rows end with a delimiter that the header lacks. Otherwise such
-    a row is malformed, because a row name and an empty last cell give the same text.
-    """
-    rows_by_id: dict[str, list[dict[str, str]]] = {}
-    errors: list[str] = []
-    for patient_id, row in read_patient_rows(
-        Path(path), [id_column, *columns], delimiter, errors, trailing_separator=trailing_delimiter
-    ):
-        rows_by_id.setdefault(patient_id, []).append(row)
-    if errors:
-        # A warning could be configured to raise, and no row may make the trainer fail.
-        examples = "; ".join(errors[:_MAX_LOGGED_ROW_COUNT])
-        sys.stderr.write(f"{path}: skipped {len(errors)} rows: {examples}\n")
-    return list(rows_by_id.values())
 
 
 def compute_patient_updates(

@@ -19,17 +19,22 @@ class DoctorRecordsTest {
   @TempDir Path directory;
 
   @Test
-  void failsWhileAWriterHasTheFileOpen() throws IOException {
-    try (var writer = Files.newBufferedWriter(directory.resolve("records"))) {
-      writer.append("readmitted,stay\n" + "1,12\n0,34\n".repeat(50)).flush();
+  void failsAfterAChangeInPlaceUntilTheImport() throws IOException {
+    Path file = Files.writeString(directory.resolve("records"), "readmitted,stay\n1,12\n0,34\n");
+    Path nodeFile = createSite();
+    assertThat(runCommand("records", "import", nodeFile).out())
+        .contains("Imported 2 records", "min 12 (1 rows), mean 23, max 34", "1 positive");
 
-      assertThat(runCommand("doctor", createSite()).out())
-          .containsPattern("FAIL  records: .* is open for writing");
-    }
+    Files.writeString(file, "0,56\n", StandardOpenOption.APPEND);
+    assertThat(runCommand("doctor", nodeFile).out())
+        .containsPattern("FAIL  records: .* was changed in place");
+
+    runCommand("records", "import", nodeFile);
+    assertThat(runCommand("doctor", nodeFile).out()).contains("OK    records: 3 valid rows");
   }
 
   @Test
-  void failsIfTheTrainerChangesItsRecordsDirectory() throws IOException {
+  void trainerDoesNotChangeTheSource() throws IOException {
     Files.createDirectory(directory.resolve("records"));
     Path nodeFile = createSite();
     Files.writeString(
@@ -43,7 +48,8 @@ class DoctorRecordsTest {
         StandardOpenOption.APPEND);
 
     assertThat(runCommand("doctor", nodeFile).out())
-        .containsPattern("FAIL  trainer: .* changed during the trial");
+        .contains("OK    trainer:");
+    assertThat(directory.resolve("records")).isEmptyDirectory();
   }
 
   @ParameterizedTest
@@ -52,7 +58,7 @@ class DoctorRecordsTest {
       textBlock =
           """
           3,1,5     | 1     | OK    records: 3 valid rows
-          Total,1,5 | 1     | OK    records: 2 valid rows; skipped
+          Total,1,5 | 1     | WARN  records: 2 valid rows; skipped
           Total,1,5 | 50    | FAIL  records: 2 valid rows; the records are unusable
           3,1,5     | 20000 | WARN  records: 20002 valid rows; omitted the last rows
           """)

@@ -20,20 +20,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
-import tools.jackson.databind.json.JsonMapper;
 
-/** Step 1 of docs/design/patient-unit-proof.md. test_patients.py has the same tests for Python. */
+/** Step 1 of docs/design/patient-unit-proof.md. */
 class PatientRowsTest {
-  record FileCase(String name, String text, List<String> ids) {}
-
-  /** The spellings of the empty id are invalid. */
-  record Cases(
-      @JsonProperty("spellings_by_id") Map<String, List<String>> spellingsById,
-      List<FileCase> files) {}
-
-  /** The program that writes a file. Without quoting, it cannot write a line break in a cell. */
+  /** The program that writes a file. It writes one line for each row. */
   private record Exporter(String separator, boolean quotesCells) {
     String formatRow(List<String> cells) {
       return cells.stream()
@@ -42,17 +35,15 @@ class PatientRowsTest {
     }
 
     String formatCell(String cell) {
+      String text = cell.replaceAll("[\r\n]", " ");
       if (!quotesCells) {
-        return cell.replaceAll("[\r\n]", " ").replace(separator, " ");
+        return text.replace(separator, " ");
       }
-      boolean isPlain = cell.chars().noneMatch(unit -> (separator + "\"\r\n").indexOf(unit) >= 0);
-      return isPlain ? cell : '"' + cell.replace("\"", "\"\"") + '"';
+      boolean isPlain = !text.contains(separator) && !text.contains("\"");
+      return isPlain ? text : '"' + text.replace("\"", "\"\"") + '"';
     }
   }
 
-  private static final Cases CASES =
-      new JsonMapper()
-          .readValue(Path.of("../../clients/python/tests/patient-cases.json"), Cases.class);
   private static final RecordSchema SCHEMA =
       RecordSchema.fromJson("label", null, null, List.of("code"), null, null, null, 4, "mrn", null);
 
@@ -77,23 +68,29 @@ class PatientRowsTest {
 
   @TempDir Path directory;
 
-  static List<FileCase> listFiles() {
-    return CASES.files();
-  }
-
   static IntStream listSeeds() {
     return IntStream.range(0, 120);
   }
 
-  @Test
-  void normalizesIdsAsThePythonPackageDoes() throws IOException {
-    for (Map.Entry<String, List<String>> entry : CASES.spellingsById().entrySet()) {
-      for (String spelling : entry.getValue()) {
-        String row = new Exporter(",", true).formatRow(List.of(spelling, "A", "1"));
-        assertThat(String.join("", readIds("mrn,code,label\n" + row)))
-            .as(spelling)
-            .isEqualTo(entry.getKey());
-      }
+  /** The first spelling is the id, and the spellings of the empty id are invalid. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "123|00123| 123 |123.0|123.|123,0|=\"00123\"|'00123|\uff11\uff12\uff13|\u200b123|123\u00a0",
+        "0|000|0.0",
+        "ab7|AB7|AB7.|'Ab7",
+        "943 476 5919|943  476 5919",
+        "qwertyuiopasdfghjk|QWERTYUIOPASDFGHJK",
+        "| |.|?|-|NA|None|NULL|<NA>|#N/A|#REF!|####|1.23E+11|1,23E+11|7\ufffd",
+        "|Total|7 Razem|Max:7|1001 Total|Sum for: 1001|All patients|Exported by: J. Smith"
+      })
+  void normalizesIds(String spellings) throws IOException {
+    List<String> cells = List.of(spellings.split("\\|", -1));
+    for (String spelling : cells) {
+      String row = new Exporter(",", true).formatRow(List.of(spelling, "A", "1"));
+      assertThat(String.join("", readIds("mrn,code,label\n" + row)))
+          .as(spelling)
+          .isEqualTo(cells.getFirst());
     }
   }
 
@@ -113,18 +110,12 @@ class PatientRowsTest {
   }
 
   @ParameterizedTest
-  @MethodSource("listFiles")
-  void dividesRowsAsThePythonPackageDoes(FileCase file) throws IOException {
-    assertThat(readIds(file.text())).isEqualTo(file.ids());
-  }
-
-  @ParameterizedTest
   @MethodSource("listSeeds")
   void cellsOfOnePatientChangeNoOtherPatient(int seed) throws IOException {
     var random = new Random(seed);
     String separator = List.of(",", ";", "\t", "|").get(seed % 4);
     boolean quotesHeader = seed % 3 == 0;
-    var exporter = new Exporter(separator, quotesHeader || seed % 4 < 2);
+    var exporter = new Exporter(separator, seed % 7 < 4);
     List<String> rows = new ArrayList<>();
     rows.add(((quotesHeader ? "\"a\"" : "a") + ",mrn,b,code,label,c").replace(",", separator));
     for (int id = 0; id < 30; id++) {
@@ -145,44 +136,20 @@ class PatientRowsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "such a row has the same bytes as one with shifted columns",
-      withExceptions = MultipleFailuresError.class)
-  void rowsThatEndWithASeparatorAreRead() throws IOException {
-    List<String> ids = readIds("mrn,code,label\n1,A,1,\n2,B,0,\n");
-
-    assertSoftly(softly -> softly.assertThat(ids).containsExactly("1", "2"));
+  void strayQuotesCostNoRow() throws IOException {
+    assertThat(readIds("mrn,note,code,label\n9,\"fell,A,1\n1,ok,B,0\n9,wound 2\",A,1\n"))
+        .containsExactly("9", "1", "9");
+    assertThat(readIds("mrn\tcode\tlabel\n1\t5'10\"\t1\n2\tB\t0\n")).containsExactly("1", "2");
   }
 
   @Test
   @ExpectedToFail(
-      value = "such a row has the same bytes as one whose id is shifted",
+      value = "one row must not decide how an unattended import reads the others",
       withExceptions = MultipleFailuresError.class)
-  void rowsWithAnUnnamedLastColumnAreRead() throws IOException {
-    List<String> ids = readIds("code,mrn,label,\nA,1,1,0\nB,2,0,1\n");
+  void readsNoRowByTheWrongHeader() throws IOException {
+    List<String> ids = readIds("mrn,code,label\n1,A,1\ncode,mrn,label\n470,2,0\n");
 
-    assertSoftly(softly -> softly.assertThat(ids).containsExactly("1", "2"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "such a row has the same bytes as one with an unnamed last column",
-      withExceptions = MultipleFailuresError.class)
-  void shiftedRowWithAFirstIdIsSkipped() throws IOException {
-    List<String> ids = readIds("mrn,code,label,\n1,A,1,\n2,250,0,1\n");
-
-    assertSoftly(softly -> softly.assertThat(ids).containsExactly("1"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "an unbalanced quote could be the end of a quoted cell",
-      withExceptions = MultipleFailuresError.class)
-  void unquotedTabFileKeepsARowWithAQuote() throws IOException {
-    List<String> ids = readIds("mrn\tcode\tlabel\n1\t5'10\"\t1\n2\tB\t0\n");
-
-    assertThat(ids).contains("2");
-    assertSoftly(softly -> softly.assertThat(ids).contains("1"));
+    assertSoftly(softly -> softly.assertThat(ids).doesNotContain("470"));
   }
 
   private static List<String> createCells(Random random, String id, int fragmentCount) {

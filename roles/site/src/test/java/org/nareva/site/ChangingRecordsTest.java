@@ -22,12 +22,7 @@ class ChangingRecordsTest {
   @Test
   void exportThatStartsDuringTrainingCostsNothing() throws Exception {
     Path file = Files.writeString(directory.resolve("records.csv"), "id\n1\n2\n");
-    try (SiteFixture site = createSite(file)) {
-      site.trainer =
-          (model, _) -> {
-            Files.writeString(file, "id\n1\n");
-            return new float[model.length];
-          };
+    try (SiteFixture site = createSite(file, "echo id >" + file)) {
       site.startSite();
 
       assertDeclines(site);
@@ -40,8 +35,7 @@ class ChangingRecordsTest {
     Path part =
         Files.writeString(
             Files.createDirectories(records.resolve("2026")).resolve("part.csv"), "1\n");
-    try (SiteFixture site = createSite(records)) {
-      site.trainer = (model, _) -> new float[Files.exists(part) ? model.length : 0];
+    try (SiteFixture site = createSite(records, "true")) {
       site.startSite();
       site.region.awaitCheckIn(1);
 
@@ -53,16 +47,10 @@ class ChangingRecordsTest {
   }
 
   @Test
-  void temporaryFileOfTheTrainerInItsRecordsDirectoryIsIgnored() throws Exception {
+  void cacheOfTheTrainerInItsRecordsDirectoryIsIgnored() throws Exception {
     Path records = Files.createDirectory(directory.resolve("records"));
     Files.writeString(records.resolve("records.db"), "1\n");
-    try (SiteFixture site = createSite(records)) {
-      site.trainer =
-          (model, _) -> {
-            Files.writeString(records.resolve("records.db-wal"), "");
-            return new float[model.length];
-          };
-      site.trainingDuration = Duration.ofSeconds(2);
+    try (SiteFixture site = createSite(records, "echo 1 >$NAREVA_RECORDS/cache")) {
       site.startSite();
 
       site.publishView(1, Phase.PHASE_COLLECTING);
@@ -72,7 +60,7 @@ class ChangingRecordsTest {
     }
   }
 
-  private SiteFixture createSite(Path records) throws IOException {
+  private SiteFixture createSite(Path records, String script) throws IOException {
     String text =
         """
         name = "test"
@@ -80,11 +68,16 @@ class ChangingRecordsTest {
         privacy.planned_rounds = 2160
         model.dimension = 3000
         records = { label = "readmitted", numeric = ["stay"] }
+        trainer.sandbox = "none"
+        trainer.directory = "."
+        trainer.command = ["sh", "-c", '%s; cp "$NAREVA_MODEL" "$NAREVA_OUTPUT"']
         regions = [{ id = "region-0", sites = [{ csv = "%s" }, {}, {}, {}, {}, {}, {}, {}] }]
         """
-            .formatted(records.getFileName());
+            .formatted(script, records.getFileName());
     var file = FederationFile.load(Files.writeString(directory.resolve("f.toml"), text));
-    return new SiteFixture(new TestFederation(directory.resolve("federation"), file));
+    var site = new SiteFixture(new TestFederation(directory.resolve("federation"), file));
+    site.trainingDuration = Duration.ofSeconds(2);
+    return site;
   }
 
   private static void assertDeclines(SiteFixture site) throws Exception {

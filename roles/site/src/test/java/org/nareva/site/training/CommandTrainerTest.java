@@ -15,6 +15,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
@@ -41,7 +42,7 @@ import org.nareva.site.BubblewrapJvm;
 import org.nareva.site.SiteNode;
 import org.nareva.site.ledger.Ledger;
 import org.nareva.site.ledger.TrainingOutcome;
-import org.nareva.site.records.RecordsMonitor;
+import org.nareva.site.records.SnapshotWatcher;
 import org.nareva.site.records.RecordsState;
 import org.nareva.site.release.ReleaseSchedule;
 import org.nareva.tensors.FloatTensors;
@@ -156,12 +157,12 @@ class CommandTrainerTest {
     Path records = Files.writeString(directory.resolve("records.csv"), "label\n");
     NodeConfig site = createSite("none", COPY_TRAINED);
     var training = new Training(site, runTrial(site));
-    assertThat(RecordsMonitor.create(site, training, new Semaphore(1)).orElseThrow().getState())
+    assertThat(SnapshotWatcher.create(site, training, new Semaphore(1)).orElseThrow().getState())
         .isEqualTo(RecordsState.CURRENT);
 
     Files.writeString(records, "renamed\n");
 
-    assertThat(RecordsMonitor.create(site, training, new Semaphore(1)).orElseThrow().getState())
+    assertThat(SnapshotWatcher.create(site, training, new Semaphore(1)).orElseThrow().getState())
         .isEqualTo(RecordsState.UNAVAILABLE);
   }
 
@@ -279,7 +280,7 @@ class CommandTrainerTest {
   /** Creates the sandbox of the node file in the first argument, and prints the access to each. */
   public static void main(String[] files) throws IOException {
     NodeConfig site = NodeConfig.load(Path.of(files[0]));
-    var _ = new TrainerSandbox(site, site.getTrainer().orElseThrow());
+    var _ = new TrainerSandbox(site, site.getTrainer().orElseThrow(), Optional.empty());
     for (String file : files) {
       System.out.println(file + " readable: " + Files.isReadable(Path.of(file)));
     }
@@ -506,18 +507,15 @@ class CommandTrainerTest {
 
     try (Ledger ledger = Ledger.open(site.getDataDirectory(), "north-site-0");
         var training = new Training(site, plan)) {
-      RecordsMonitor monitor =
-          RecordsMonitor.create(site, training, new Semaphore(1)).orElseThrow();
+      SnapshotWatcher monitor =
+          SnapshotWatcher.create(site, training, new Semaphore(1)).orElseThrow();
       ledger.probeLog();
-      monitor.pollFile(System.nanoTime());
+      monitor.pollRecords(System.nanoTime());
       assertThat(monitor.getState()).isEqualTo(RecordsState.CURRENT);
-      SiteNode.requireStableRecords(site, plan.trainer());
 
       try (var _ = Files.newOutputStream(site.getDataDirectory().resolveSibling("part.csv"))) {
-        monitor.pollFile(System.nanoTime());
+        monitor.pollRecords(System.nanoTime());
         assertThat(monitor.getState()).isEqualTo(RecordsState.UNAVAILABLE);
-        assertThatThrownBy(() -> SiteNode.requireStableRecords(site, plan.trainer()))
-            .hasMessageContaining("is open for writing");
       }
     }
   }

@@ -12,8 +12,9 @@ import org.nareva.config.FederationFile;
 import org.nareva.config.FileStamp;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Provisioner;
-import org.nareva.site.records.CsvTrainer;
-import org.nareva.site.records.LineStatistics;
+import org.nareva.site.records.SnapshotStore;
+import org.nareva.site.records.SnapshotTrainer;
+import org.nareva.records.RecordsInput;
 
 @Timeout(120)
 class TrainerTrialTest {
@@ -24,15 +25,15 @@ class TrainerTrialTest {
   @Test
   void smallerRecordsFileEndsTheRetriesOfASlowTrial() throws Exception {
     NodeConfig config = createSite();
-    Path file = writeRecords(400_000);
-    CsvTrainer slowTrainer =
-        CsvTrainer.loadFile(config, file, FileStamp.read(file), LineStatistics.read(file));
-    var _ = writeRecords(10);
+    var _ = writeRecords(400_000);
+    var store = new SnapshotStore(config);
+    SnapshotTrainer slowTrainer = SnapshotTrainer.load(config, store.openSnapshot());
+    store.importAttended(new RecordsInput.File(writeRecords(10)), _ -> {});
 
     TrainingPlan plan = TrainerTrial.runWithRetries(config, slowTrainer, /* sharesCores= */ true);
 
-    try (var trainer = (CsvTrainer) plan.trainer()) {
-      assertThat(trainer.getSummary().getRecordCount()).isEqualTo(10);
+    try (var trainer = (SnapshotTrainer) plan.trainer()) {
+      assertThat(trainer.getSnapshot().manifest().recordCount()).isEqualTo(10);
     }
   }
 

@@ -1,0 +1,118 @@
+package org.nareva.records;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.sun.security.auth.module.UnixSystem;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Starts a PostgreSQL server of its own, on the loopback interface. */
+class PostgresImportTest {
+  private static final Path INSTALLATIONS = Path.of("/usr/lib/postgresql");
+  private static final String PASSWORD = UUID.randomUUID().toString();
+
+  /** PostgreSQL refuses to run as root. */
+  private static final boolean IS_ROOT = new UnixSystem().getUid() == 0;
+
+  @TempDir static Path directory;
+  private static Path programs;
+  private static String url;
+
+  @BeforeAll
+  static void startServer() throws Exception {
+    assumeTrue(Files.isDirectory(INSTALLATIONS), "PostgreSQL is not installed");
+    try (var versions = Files.list(INSTALLATIONS)) {
+      programs = versions.max(Comparator.naturalOrder()).orElseThrow().resolve("bin");
+    }
+    Files.writeString(directory.resolve("password"), PASSWORD);
+    if (IS_ROOT) {
+      Files.setOwner(
+          directory,
+          directory.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody"));
+    }
+    int port;
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = socket.getLocalPort();
+    }
+    runProgram("initdb", "-U", "site", "-A", "scram-sha-256", "--pwfile=password", "--no-sync");
+    runProgram("pg_ctl", "-l", "log", "-o", "-h 127.0.0.1 -k '' -p " + port, "start");
+    url = "jdbc:postgresql://127.0.0.1:%d/postgres".formatted(port);
+  }
+
+  @AfterAll
+  static void stopServer() throws Exception {
+    if (url != null) {
+      runProgram("pg_ctl", "-m", "immediate", "stop");
+    }
+  }
+
+  @Test
+  void importsTypedValues() throws IOException {
+    String sql =
+        """
+        SELECT * FROM (VALUES (1::bigint, 'icu', 1.234::real, ARRAY['I10', 'E11.9'], true),
+          (12345678901, NULL, NULL, NULL, false)) AS stays (mrn, ward, stay, dx, label)
+        """;
+    assertThat(TableImportTest.readRows(importQuery(sql, PASSWORD)))
+        .isEqualTo(TableImportTest.TYPED_ROWS);
+  }
+
+  @Test
+  void failsIfTheQueryFailsAfterItsFirstRows() {
+    String sql =
+        "SELECT n mrn, 'a' ward, 1 / (9000 - n) stay, '' dx, n % 2 AS label FROM generate_series(1, 9999) n";
+    assertThatThrownBy(() -> importQuery(sql, PASSWORD)).hasMessageContaining("division by zero");
+  }
+
+  @Test
+  void cannotWrite() {
+    assertThatThrownBy(() -> importQuery("CREATE TABLE stays (mrn int)", PASSWORD))
+        .hasMessageContaining("read-only");
+  }
+
+  @Test
+  void revealsNoPassword() {
+    assertThatThrownBy(() -> importQuery("SELECT 1", "wrong-secret"))
+        .hasMessageContaining("password authentication failed")
+        .hasMessageNotContaining("wrong-secret");
+    assertThatThrownBy(() -> new RecordsInput.Query(url + "?password=secret", "", null, null))
+        .hasMessageContaining("--password-file")
+        .hasMessageNotContaining("secret");
+  }
+
+  private static Snapshot importQuery(String sql, String password) throws IOException {
+    return TableImport.importTable(
+            new RecordsInput.Query(url, sql, "site", password),
+            Declaration.NONE,
+            TableImportTest.TARGET,
+            ReadMode.ATTENDED,
+            Files.createTempDirectory(directory, "snapshot"),
+            _ -> {})
+        .snapshot();
+  }
+
+  private static void runProgram(String name, String... arguments) throws Exception {
+    List<String> command =
+        new ArrayList<>(IS_ROOT ? List.of("runuser", "-u", "nobody", "--") : List.of());
+    command.addAll(List.of(programs.resolve(name).toString(), "-D", "data"));
+    command.addAll(List.of(arguments));
+    Process process =
+        new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+}
