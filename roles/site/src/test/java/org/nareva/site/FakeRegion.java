@@ -13,6 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.nareva.client.Upstream;
 import org.nareva.documents.SiteHeader;
 import org.nareva.protocol.Hashes;
@@ -53,6 +54,10 @@ final class FakeRegion implements Upstream {
   volatile Duration grantValidity = GRANT_VALIDITY;
   volatile Refusal grantRefusal;
   volatile boolean passesTrials = true;
+
+  /** Maps a site's nonce to the answers that this region relays. */
+  volatile Function<ByteString, List<Signed>> keyHolders;
+
   long uploadedByteCount;
 
   private RoundView view = RoundView.getDefaultInstance();
@@ -204,8 +209,9 @@ final class FakeRegion implements Upstream {
   }
 
   @Override
-  public synchronized SpendRecord getSpend() {
-    SpendRecord.Builder record = spendRecord.toBuilder();
+  public synchronized SpendRecord getSpend(ByteString nonce) {
+    SpendRecord.Builder record =
+        spendRecord.toBuilder().addAllHolderAnswers(keyHolders.apply(nonce));
     return (highestHeader == null ? record : record.addHeaders(highestHeader)).build();
   }
 

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.site.TestFederation.SITE_ID;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,7 +22,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.config.EnrolmentRequest;
 import org.nareva.config.FederationFile;
 import org.nareva.config.Format1Renewal;
@@ -45,7 +47,6 @@ import org.nareva.site.ledger.SpendDoubt.Resolution;
 import org.nareva.site.ledger.SpendReconciler;
 import org.nareva.site.ledger.SqlConnection;
 import org.nareva.storage.DurableFiles;
-import org.opentest4j.MultipleFailuresError;
 
 /** Each test starts with a stopped site that has delivered round 1. */
 @Timeout(120)
@@ -203,18 +204,60 @@ class SpendDoubtTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the site cannot distinguish this from its first start",
-      withExceptions = MultipleFailuresError.class)
   void lostLedgerCountsAReleaseWhoseHeaderNoAggregatorReturns() throws Exception {
+    var header = Optional.of(site.readLedger().getFirst().signedHeader());
+    site.region.keyHolders = nonce -> site.federation.createHolderAnswers(nonce, header);
     deleteFiles("{ledger,spend}.*");
     site.region.clearHighestHeader();
     site.startSite();
     site.completeRound(2);
 
-    long total = readTotal();
+    assertThat(readTotal()).isEqualTo(2 * cost);
+  }
 
-    assertSoftly(softly -> softly.assertThat(total).isEqualTo(2 * cost));
+  @ParameterizedTest
+  @CsvSource({"omit", "repeat", "replay"})
+  void lostLedgerPaysNothingIfTheAggregatorsHideAHoldersAnswer(String method) throws Exception {
+    var header = Optional.of(site.readLedger().getFirst().signedHeader());
+    Signed oldAnswer =
+        site.federation
+            .createHolderAnswers(ByteString.copyFromUtf8("old"), Optional.empty())
+            .getFirst();
+    site.region.keyHolders =
+        nonce -> {
+          List<Signed> answers =
+              new ArrayList<>(site.federation.createHolderAnswers(nonce, header));
+          switch (method) {
+            case "omit" -> answers.removeFirst();
+            case "repeat" -> answers.set(0, answers.getLast());
+            default -> answers.set(0, oldAnswer);
+          }
+          return answers;
+        };
+    deleteFiles("{ledger,spend}.*");
+    site.region.clearHighestHeader();
+    site.startSite();
+
+    site.publishView(2, Phase.PHASE_COLLECTING);
+
+    assertThat(site.region.awaitDecline(2)).isEqualTo(Reason.TOO_FEW_KEY_HOLDERS);
+    assertThat(site.readLedger()).isEmpty();
+  }
+
+  @Test
+  void headerThatOneHolderInventsIsIgnored() throws Exception {
+    var forged =
+        Optional.of(
+            SiteHeader.sign(
+                site.federation.nodes.loadNode("keyholder-0").getIdentity(),
+                site.readLedger().getFirst().getHeader().toBuilder()
+                    .setTotalSpent(99 * cost)
+                    .build()));
+    site.region.keyHolders = nonce -> site.federation.createHolderAnswers(nonce, forged);
+    site.startSite();
+    site.completeRound(2);
+
+    assertThat(readTotal()).isEqualTo(2 * cost);
   }
 
   @Test
@@ -228,7 +271,7 @@ class SpendDoubtTest {
     assertThat(Ledger.readContents(site.dataDirectory).doubts()).isEmpty();
     assertThat(readTotal()).isEqualTo(cost);
 
-    config.adoptRoster(renewed.toBytes(), DurableFiles::write);
+    config.getRosters().activateCommitted(renewed.toBytes(), DurableFiles::write);
     site.publishView(3, Phase.PHASE_ENDED);
     site.awaitEvent(SiteEvent.TotalAdopted.class);
 
@@ -237,9 +280,6 @@ class SpendDoubtTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a site that was removed cannot distinguish its renewed keys from its former ones",
-      withExceptions = MultipleFailuresError.class)
   void siteThatWasRemovedWaitsForTheRosterOfItsRenewalWithoutADoubt(@TempDir Path directory)
       throws Exception {
     NodeConfig config = site.federation.site;
@@ -263,7 +303,7 @@ class SpendDoubtTest {
     var enrolment = new RosterDraft(root, directory.resolve("roster-2"));
     enrolment.addMember(EnrolmentRequest.read(node.renewKeys(expiry)));
     Roster outdated = enrolment.signRoster(directory.resolve("roster-3"));
-    config.adoptRoster(outdated.toBytes(), DurableFiles::write);
+    config.getRosters().activateCommitted(outdated.toBytes(), DurableFiles::write);
     assertThat(config.getRoster().wasSiteRemoved(SITE_ID)).isTrue();
     EnrolmentRequest renewal = EnrolmentRequest.read(node.renewKeys(expiry));
     site.region.setHighestHeader(signSecondRelease(renewal.member()));
@@ -278,9 +318,6 @@ class SpendDoubtTest {
 
   /** An operator can resolve a doubt, but no newer roster will list that key. */
   @Test
-  @ExpectedToFail(
-      value = "a key that a roster of format 1 replaced is taken for a pending renewal",
-      withExceptions = MultipleFailuresError.class)
   void headerUnderAKeyThatFormat1ReplacedRaisesADoubt() throws Exception {
     NodeConfig config = site.federation.site;
     site.region.setHighestHeader(signSecondRelease(config.getSelf()));
@@ -291,7 +328,8 @@ class SpendDoubtTest {
             RootKey.load(site.federation.nodes.getRootKeyFile()),
             config.getRoster(),
             EnrolmentRequest.read(request).member());
-    assertThat(config.adoptRoster(renewed.toBytes(), DurableFiles::write)).isTrue();
+    assertThat(config.getRosters().activateCommitted(renewed.toBytes(), DurableFiles::write))
+        .isTrue();
     deleteFiles("{ledger.db*,spend.hwm}");
 
     site.startSite();

@@ -13,6 +13,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -107,8 +108,8 @@ class CsvFederationTest {
 
   @Test
   void changedFilesNeverSpendBudgetOnNoiseAlone() throws Exception {
-    Files.writeString(getCsvFile(1), RECORDS.replace("readmitted", "outcome"));
-    Files.writeString(getCsvFile(2), RECORDS + "A,<1,1\nA,pending,1\n");
+    renameExport(1, RECORDS.replace("readmitted", "outcome"));
+    renameExport(2, RECORDS + "A,<1,1\nA,pending,1\n");
     Files.delete(getCsvFile(3));
 
     waitUntil(
@@ -125,8 +126,10 @@ class CsvFederationTest {
     assertThat(runCommand("ledger", federation.directory.getNodeFile(getSiteId(1))).out())
         .contains("no valid records");
 
-    Files.writeString(getCsvFile(1), RECORDS);
+    renameExport(1, RECORDS);
     Files.writeString(getCsvFile(3), RECORDS);
+    Path nodeFile = federation.directory.getNodeFile(getSiteId(3));
+    assertThat(runCommand("records", "import", nodeFile).status()).isZero();
     waitUntil(
         () ->
             hasGauge("unavailable", 1, 0)
@@ -177,6 +180,11 @@ class CsvFederationTest {
 
   private static String getSiteId(int siteIndex) {
     return "region-0-site-" + siteIndex;
+  }
+
+  private static void renameExport(int siteIndex, String text) throws IOException {
+    Path export = Files.writeString(directory.resolve("export.tmp"), text);
+    Files.move(export, getCsvFile(siteIndex), StandardCopyOption.ATOMIC_MOVE);
   }
 
   private static Path getCsvFile(int siteIndex) {

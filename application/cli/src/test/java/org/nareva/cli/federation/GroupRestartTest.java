@@ -3,17 +3,27 @@ package org.nareva.cli.federation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.config.Member;
+import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaStatus;
+import org.nareva.protocol.v1.WatermarkRegister;
+import org.nareva.protocol.v1.WatermarkRegistersGrpc;
 import org.nareva.storage.DurableFiles;
+import org.nareva.transport.Channels;
+import org.nareva.transport.Refusals;
 
 /** One of 3 replicas is down, and the other two stop after a paid round's last acceptance. */
 class GroupRestartTest {
@@ -62,6 +72,42 @@ class GroupRestartTest {
 
       assertThat(federation.awaitResult(1).getSiteCount()).isEqualTo(8);
       assertThat(federation.getLatestVersion().getNumber()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void onlyTheTierBelowReachesRegister(@TempDir Path directory) throws Exception {
+    try (var federation = new InProcessFederation(directory, List.of(8), 1, 1)) {
+      federation.startNodes();
+      federation.awaitLeaderStatus(ReplicaStatus::getReady);
+      Map<String, String> callerIds =
+          Map.of("national-0", "region-0-replica-0", "keyholder-0", "national-0");
+      callerIds.forEach(
+          (serverId, admittedId) -> {
+            for (String id : List.of("operator", "region-0-replica-0", "national-0")) {
+              assertThat(findReadRefusal(federation, id, serverId))
+                  .as("%s at %s", id, serverId)
+                  .isEqualTo(
+                      id.equals(admittedId) ? Optional.empty() : Optional.of(Reason.UNAUTHORIZED));
+            }
+          });
+    }
+  }
+
+  private static Optional<Reason> findReadRefusal(
+      InProcessFederation federation, String callerId, String serverId) {
+    ManagedChannel channel =
+        Channels.open(
+            federation.directory.loadNode(callerId),
+            federation.roster.findMember(serverId).orElseThrow());
+    try {
+      WatermarkRegistersGrpc.newBlockingStub(channel)
+          .updateRegister(WatermarkRegister.getDefaultInstance());
+      return Optional.empty();
+    } catch (StatusRuntimeException e) {
+      return Optional.of(Refusals.find(e).orElseThrow(() -> e).getReason());
+    } finally {
+      channel.shutdownNow();
     }
   }
 }

@@ -94,6 +94,11 @@ public final class HolderCheckpoint implements CheckpointHolder {
     return isFirstStart && !isReady();
   }
 
+  /** Returns false while a failed disk keeps this holder from voting and from issuing keys. */
+  public boolean isWritable() {
+    return store.isWritable();
+  }
+
   /** Precedes the issue of a key, so that a restored national group can skip that round. */
   public void recordKeyRound(long round) {
     if (round > state.getKeyRound()) {
@@ -298,6 +303,11 @@ public final class HolderCheckpoint implements CheckpointHolder {
 
   @Override
   public synchronized Vote storeSection(SectionRequest request) {
+    CheckpointSection section = sections.get(request.getName());
+    require(
+        section == null || section.acceptsLeaderWrites(),
+        Reason.MALFORMED,
+        "only the key holder itself writes this section");
     saveState(
         enterEstablishedEpoch(request.getEpoch(), request.getReportsList()),
         mergeSection(request.getName(), request.getValue()));
@@ -382,7 +392,7 @@ public final class HolderCheckpoint implements CheckpointHolder {
 
   private void saveState(HolderState.Builder builder, Map<String, ByteString> otherWrites) {
     // A present field keeps the value from being empty, which would read as an empty disk.
-    HolderState next = builder.setCertificate(builder.getCertificate()).build();
+    HolderState next = builder.mergeCertificate(Certificate.getDefaultInstance()).build();
     if (!next.equals(state) || !otherWrites.isEmpty()) {
       Map<String, ByteString> writes = new HashMap<>(otherWrites);
       writes.put(STATE_KEY, next.toByteString());
