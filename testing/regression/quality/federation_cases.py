@@ -95,6 +95,10 @@ def check_trailing_separator(directory):
     federation = create_federation(
         directory, lambda index: HEADER + "".join(generate_rows(index)).replace("\n", ",\n"), 5
     )
+    for site in federation.glob("nodes/north-site-*"):
+        assert "trailing_separators" in run_nareva("records", "import", site).stderr
+        (site / "records.toml").write_text("trailing_separators = true\n")
+        assert run_nareva("records", "import", site).returncode == 0
     with run_federation(federation):
         wait_for_version(federation, 5)
         evaluation, problems = evaluate_model(federation), get_status(federation)["problems"]
@@ -120,11 +124,16 @@ def check_killed_export(directory):
                 )
         time.sleep(20)
         run_nareva("resume", federation)
+        time.sleep(20)
+        partial_release_count = sum(count_releases(federation, index) for index in range(SITE_COUNT))
+        for index in range(SITE_COUNT):
+            (directory / f"site-{index}.csv").write_text(create_valid_file(index))
+            assert run_nareva("records", "import", federation / f"nodes/north-site-{index}").returncode == 0
         wait_for_version(federation, 8)
         evaluation, problems = evaluate_model(federation), get_status(federation)["problems"]
     print("expected: no release from a partial export")
-    print(f"actual: {count_releases(federation)} of 8 releases paid, problems={problems}, {str(evaluation)[:400]}")
-    return count_releases(federation) == 0
+    print(f"actual: {partial_release_count} releases paid, problems={problems}, {str(evaluation)[:400]}")
+    return partial_release_count == 0 and evaluation["auc"] > 0.7
 
 
 def check_stray_quotes(directory):

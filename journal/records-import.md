@@ -1,0 +1,24 @@
+# Import records instead of guessing at them
+
+## Problem
+
+A site parsed a live CSV file with about 1,400 lines of heuristics, repeated in Python, and watched for its writers with inotify and leases. Each guess had a counterexample among the known issues:
+two stray quotes removed 2,000 patients, and an export that was killed at a line break was paid for.
+
+## Decisions
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| Snapshot format | Canonical CSV and a manifest with the types. Python's `csv`, pandas and existing own trainers read it with no new dependency. | Parquet needs a writer in Java and pyarrow in each sandbox, and would gain nothing in a round, which reads the encoded scratch file. Not measured. |
+| Grouping | The snapshot keeps the export's order and states each row's patient. The existing external sort groups it once, when it is loaded. | Sorting at the import would need a second sorter, for text. |
+| Parquet | Hardwood, a jar of 0.7 MB, and the Snappy and Zstandard codecs | DuckDB would load a native database into a site for an unattended import. Not measured. |
+| CSV | A splitter that sees one line | Libraries search later lines for a closing quote, which is the bug. |
+| Totals | A default id pattern, and declared domains and ranges | Caption lists |
+| Rename or write in place | `stat`: a new inode whose last change was no write | A watch service is inotify again, and does not cover a restart. |
+
+A rename sets the file's change time, but in the clock tick of the last write that equals its modification time, and scripts do rename that fast. So the directory's time decides that case. A file that is
+deleted, created again and killed is then mistaken for a renamed one if its directory changes just afterwards. Refusing all equal times would make correct exports decline at random.
+
+## Cost
+
+Earlier releases read undeclared multi-line cells. An unattended import now takes each line as a row, because both readings have the same bytes and only one can be safe.
