@@ -184,7 +184,9 @@ final class RecordTable implements Closeable {
         rejectRow(new SkippedRow(row.line(), Kind.MALFORMED, null, row.error()), skippedRows);
       } else if (source.isTyped() || hasNumber(row) || !handleHeader(row, skippedRows)) {
         visitRow(row, visitor, skippedRows);
-        ambiguousLine = ambiguousLine == 0 && numbers.isRowAmbiguous() ? row.line() : ambiguousLine;
+        if (ambiguousLine == 0 && numbers.isRowAmbiguous() && !numbers.doesRowContradictNotation()) {
+ ambiguousLine = row.line();
+}
       }
     }
     if (ambiguousLine > 0 && numbers.doesTableContradictNotation()) {

@@ -36,21 +36,21 @@ class TableImportTest {
 
   @ParameterizedTest
   @CsvSource(
-      delimiter = '#',
+      delimiter = '~',
       quoteCharacter = '`',
       textBlock =
           """
-          H/1,a,2.5,I10,1                                          #
-          Report//H//1,a,2.5,I10,1/,,,,/                           #
-          \uFEFFH/\uFEFFH/1,a,2.5,I10,1                            #
-          MRN;Ward;Stay;Dx;Label/1;a;2,5;I10;1                     #
-          ,H/0,1,a,"2.5", "I10" ,1                                 #
-          H,/1,a,2.5,I10,1,                                        # trailing_separators = true
-          H/1,a,2.5,I10,1,                                         # trailing_separators = true
-          H,note/1,a,2.5,I10,1,"x/2,a,3,I10,1,y"                   # multiline_cells = true
-          H,note/1,a,2.5,I10,1,"x                                  # quoting = false
-          H/x/H/1,a,2.5,I10,1                                      # header_line = 3
-          mrn:ward:stay:dx:label/1:a:2.5:I10:1                     # separator = ":"
+          H/1,a,2.5,I10,1                                          ~
+          Report//H//1,a,2.5,I10,1/,,,,/                           ~
+          \uFEFFH/\uFEFFH/1,a,2.5,I10,1                            ~
+          MRN;Ward;Stay;Dx;Label/1;a;2,5;I10;1                     ~
+          ,H/0,1,a,"2.5", "I10" ,1                                 ~
+          H,/1,a,2.5,I10,1,                                        ~ trailing_separators = true
+          H/1,a,2.5,I10,1,                                         ~ trailing_separators = true
+          H,note/1,a,2.5,I10,1,"x/2,a,3,I10,1,y"                   ~ multiline_cells = true
+          H,note/1,a,2.5,I10,1,"x                                  ~ quoting = false
+          H/x/H/1,a,2.5,I10,1                                      ~ header_line = 3
+          mrn:ward:stay:dx:label/1:a:2.5:I10:1                     ~ separator = ":"
           """)
   void readsALayout(String text, String declaration) throws IOException {
     assertThat(readRows(importText(text, declaration))).containsExactly("1,a,2.5,I10,1,1");
@@ -58,21 +58,21 @@ class TableImportTest {
 
   @ParameterizedTest
   @CsvSource(
-      delimiter = '#',
+      delimiter = '~',
       quoteCharacter = '`',
       textBlock =
           """
-          H/1,a,2,I10,1,                               # line 2: the row has 6 fields and the header has 5
-          H/7,1,a,2,I10,                               # including row names
-          H/1,a,2,I10,1/2,b                            # line 3: the row has 2 fields
-          H,/1,a,2,I10,1,                              # line 1: field 6 of the header has no name
-          H/1,a,2,I10,1/mrn,dx,stay,ward,label         # line 3: the row is a second header
-          H/1,a,2,I10,1/patient,codes,days,unit,result # line 3: the row is a second header
-          H,note/1,a,2,I10,1,"x/2,a,3,I10,1,y"         # line 2: a quote is not closed
-          H,stay/1,a,2,I10,1,2                         # the header has it twice
-          mrn,ward,stay,label/1,a,2,1                  # line 1: the header lacks the columns [dx]
-          H                                            # no records
-          mrn;ward;stay;dx;label/1;a;1,234;;1/2;a;2.5;;0 # line 2: a number such as 1,234
+          H/1,a,2,I10,1,                               ~ line 2: the row has 6 fields and the header has 5
+          H/7,1,a,2,I10,                               ~ including row names
+          H/1,a,2,I10,1/2,b                            ~ line 3: the row has 2 fields
+          H,/1,a,2,I10,1,                              ~ line 1: field 6 of the header has no name
+          H/1,a,2,I10,1/mrn,dx,stay,ward,label         ~ line 3: the row is a second header
+          H/1,a,2,I10,1/patient,codes,days,unit,result ~ line 3: the row is a second header
+          H,note/1,a,2,I10,1,"x/2,a,3,I10,1,y"         ~ line 2: a quote is not closed
+          H,stay/1,a,2,I10,1,2                         ~ the header has it twice
+          mrn,ward,stay,label/1,a,2,1                  ~ line 1: the header lacks the columns [dx]
+          H                                            ~ no records
+          mrn;ward;stay;dx;label/1;a;1,234;;1/2;a;2.5;;0 ~ line 2: a number such as 1,234
           """)
   void rejectsAWrongStructure(String text, String expected) {
     assertThatThrownBy(() -> importText(text, null))
@@ -82,25 +82,25 @@ class TableImportTest {
 
   @ParameterizedTest
   @CsvSource(
-      delimiter = '#',
+      delimiter = '~',
       quoteCharacter = '`',
       textBlock =
           """
-          2,a,999.0,,0                   # columns.stay.missing = [999]   # 2,a,,,0,2
-          2,99,3,,0                      # columns.ward.missing = ["99"]  # 2,,3,,0,2
-          2,a,<null>,,0                  #                                # 2,a,,,0,2
-          2,a,5.397605346934028e-79,,0   #                                # 2,a,0.0,,0,2
-          2,a,1.9999999999999998,,0      #                                # 2,a,2.0,,0,2
-          2,a,1.234,,0                   # decimal_separator = ","        # 2,a,1234.0,,0,2
-          2,a,"1,234",,0                 # decimal_separator = "."        # 2,a,1234.0,,0,2
-          2,a,"1,234",,0                 #                                # line 3, column "stay": a number such as
-          2,a,400,,0                     # columns.stay.max = 365         # line 3, column "stay": the number is above
-          2,North Total,3,,0             # columns.ward.values = ["A"]    # line 3, column "ward": the cell is not among
-          2,a,3,I10 X,0                  # columns.dx.values = ["I10"]    # line 3, column "dx": the cell is not among
-          22,a,3,,0                      # id_pattern = '\\d'             # line 3, column "mrn": the patient id does not
-          7 Razem,a,3,,0                 #                                # line 3, column "mrn": the patient id is not
-          stay,Length of stay,,,         #                                # line 3, column "mrn": the patient id is not
-          2,"a,3,,0                      # quoting = false                # 2,\"""a",3,,0,2
+          2,a,999.0,,0                   ~ columns.stay.missing = [999]   ~ 2,a,,,0,2
+          2,99,3,,0                      ~ columns.ward.missing = ["99"]  ~ 2,,3,,0,2
+          2,a,<null>,,0                  ~                                ~ 2,a,,,0,2
+          2,a,5.397605346934028e-79,,0   ~                                ~ 2,a,0.0,,0,2
+          2,a,1.9999999999999998,,0      ~                                ~ 2,a,2.0,,0,2
+          2,a,1.234,,0                   ~ decimal_separator = ","        ~ 2,a,1234.0,,0,2
+          2,a,"1,234",,0                 ~ decimal_separator = "."        ~ 2,a,1234.0,,0,2
+          2,a,"1,234",,0                 ~                                ~ line 3, column "stay": a number such as
+          2,a,400,,0                     ~ columns.stay.max = 365         ~ line 3, column "stay": the number is above
+          2,North Total,3,,0             ~ columns.ward.values = ["A"]    ~ line 3, column "ward": the cell is not among
+          2,a,3,I10 X,0                  ~ columns.dx.values = ["I10"]    ~ line 3, column "dx": the cell is not among
+          22,a,3,,0                      ~ id_pattern = '\\d'             ~ line 3, column "mrn": the patient id does not
+          7 Razem,a,3,,0                 ~                                ~ line 3, column "mrn": the patient id is not
+          stay,Length of stay,,,         ~                                ~ line 3, column "mrn": the patient id is not
+          2,"a,3,,0                      ~ quoting = false                ~ 2,\"""a",3,,0,2
           """)
   void givesACellItsValueOrAMessage(String row, String declaration, String expected)
       throws IOException {
@@ -113,13 +113,13 @@ class TableImportTest {
 
   @ParameterizedTest
   @CsvSource(
-      delimiter = '#',
+      delimiter = '~',
       textBlock =
           """
-          seperator = ","            # unknown key "seperator"
-          columns.stai.min = 0       # lacks the columns [stai]
-          columns.ward.min = 0       # does not suit a column of type category
-          decimal_separator = "x"    # decimal_separator must be
+          seperator = ","            ~ unknown key "seperator"
+          columns.stai.min = 0       ~ lacks the columns [stai]
+          columns.ward.min = 0       ~ does not suit a column of type category
+          decimal_separator = "x"    ~ decimal_separator must be
           """)
   void rejectsAWrongDeclaration(String declaration, String expected) {
     assertThatThrownBy(() -> importText("H/1,a,2,I10,1", declaration))

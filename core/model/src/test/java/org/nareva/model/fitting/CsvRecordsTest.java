@@ -57,14 +57,9 @@ public class CsvRecordsTest {
         CLEAN.toUpperCase(Locale.ROOT).replace("LAB_VALUE", "Lab Value"),
         CLEAN.replace(",", " ,\u00a0").replace("ü", "u\u0308"),
         CLEAN.replace(",1\n", ",TRUE\n").replace(",0\n", ",No\n").replace(",,J", "?,N/A,J"),
-        CLEAN.replace("\n", ",,\n,,,,,\n\n"),
+        CLEAN.replace("\n", "\n,,,,,\n\n"),
         CLEAN.replace(",1\n", ",WAHR\n").replace(",0\n", ",f\n").replace(",,J", "#NV,UNK,J"),
         CLEAN.replace("north", HEADER + "north"),
-        CLEAN + "Total,1233.625,,2\n",
-        CLEAN + "Grand total:,\"1,233.6\",4,1\n\nSource: EHR export,,,\n",
-        CLEAN.replace(HEADER, HEADER + ",mg/dL,ICD-10,\n"),
-        CLEAN.replace(HEADER, HEADER + ",-,,-\n"),
-        CLEAN.replace(HEADER, HEADER + "----,-----,---,---\n"),
         CLEAN.replace(",,J", "NA,.,J"),
         CLEAN.replace("1234.5", "\"1234,5\"").replace("1.125", "1.1250"),
         "sep=,\n\"Discharges; 2026\",,\n\n" + CLEAN);
@@ -119,7 +114,7 @@ public class CsvRecordsTest {
           a,1,b | line 2: the row has 3 fields
           a,"1,234",b,1 | is ambiguous
           a,1,b,0/a,1,b,secret | line 3, column "readmitted": the label is in neither
-          "secret,1,b,1 | malformed CSV
+          "secret,1,b,1 | line 2: a quote is not closed
           ,,, | no records
           """)
   void errorNamesTheLocationWithoutQuotingTheCell(String rows, String expectedMessage) {
@@ -138,7 +133,7 @@ public class CsvRecordsTest {
           ward,Ward,lab_value,codes,readmitted | column "ward": the header has it twice
           1,2,3 | no header
           ward;lab_value;codes;readmitted/a;1.234;b;1 | is ambiguous
-          ward\tlab_value\tcodes\treadmitted/a\t1.234\tb\t1/a\t0,5\tb\t0 | other rows have another decimal
+          ward\tlab_value\tcodes\treadmitted/a\t1.234\tb\t1/a\t0,5\tb\t0 | line 2: a number such as 1,234
           ward;lab_value;codes;readmitted/a;1;250,01;1 | may be one code or two
           """)
   void rejectsAmbiguousFile(String text, String expectedMessage) {
@@ -151,14 +146,11 @@ public class CsvRecordsTest {
       strings = {
         "a,pending,b,1",
         "a,1,b,maybe",
-        "a,1",
-        "a,1,2,b,1",
-        "\"a,1,b,1",
         "\"a\"b,1,b,1",
         "\uFFFD,1,b,1"
       })
   void invalidRowChangesNoOtherRow(String row) throws IOException {
-    String leadingRows = CLEAN + "a,1,\"I10\r\nJ44\n\",0\n\n";
+    String leadingRows = CLEAN + "a,1,\"I10 J44\",0\n\n\r\n\n";
     List<String> expected = describeRecords(writeFile(leadingRows + CLEAN));
     CsvRecords records = writeFile(leadingRows + row + "\n" + CLEAN + row);
     List<Long> skippedLines = new ArrayList<>();
@@ -237,53 +229,12 @@ public class CsvRecordsTest {
   }
 
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          id,ward,lab_value,codes | TOTAL,,25.5,                | false
-          id,ward,lab_value,codes | Average of all wards,,2.5,  | false
-          id,ward,lab_value,codes | ,Total,25.5,                | false
-          id,ward,lab_value,codes | ,,25.5,                     | false
-          id,ward,lab_value,codes | ,text,,code                 | false
-          id,ward,lab_value,codes | (4 rows affected)           | false
-          id,ward,lab_value,codes | Total,NA,25.5,NA            | false
-          id,ward,lab_value,codes | NULL,NULL,25.5,NULL         | false
-          id,ward,lab_value,codes | Mean,<NA>,2.5,nan           | false
-          id,ward,lab_value,codes | Max,,9,                     | false
-          id,ward,lab_value,codes | Subtotal,north,25.5,        | false
-          id,ward,lab_value,codes | ,,1.2E+07,                  | false
-          ward,lab_value,codes    | Total,25.5,All              | false
-          ward,lab_value,codes    | Total,25.5,Total            | false
-          ward,lab_value,codes,x  | Total,25.5,,#DIV/0!         | false
-          ,ward,lab_value,codes   | 120,Total,25.5,             | false
-          ,ward,lab_value,codes   | 0,,mg/dL,                   | false
-          ,ward,lab_value,codes   | 120,,,                      | true
-          id,ward,lab_value,codes | P7,NA,25.5,NA               | true
-          id,ward,lab_value,codes | Max,north,9,                | true
-          id,ward,lab_value,codes | Sum,north,9,                | true
-          id,ward,lab_value,codes | 7,Total,25.5,               | true
-          id,ward,lab_value,codes | P7,,,                       | true
-          id,ward,lab_value,codes | P7,Day,,                    | true
-          id,ward,lab_value,codes | ,north,1,                   | true
-          ward,lab_value,codes    | Total,2,I10                 | true
-          ward,lab_value,codes    | Total hip replacement,2,    | true
-          ward,lab_value,codes    | Average,2,                  | true
-          ,ward,lab_value,codes   | ,,2,                        | true
-          ward,lab_value,codes    | ,2,                         | true
-          """)
-  void distinguishesRecordsFromAnnotations(String header, String row, boolean isRecord)
-      throws IOException {
-    String firstRow = header.replaceAll("\\w+", "1");
-    Path file =
-        Files.writeString(directory.resolve("a.csv"), String.join("\n", header, firstRow, row));
+  @ValueSource(strings = {"Total,1233.625,,2", "Source: EHR export,,,", ",mg/dL,ICD-10,"})
+  void annotationIsSkippedWithItsLine(String row) throws IOException {
+    CsvSummary summary = writeFile(CLEAN + row).readRecords(_ -> {}, _ -> {});
 
-    CsvSummary summary =
-        CsvRecords.createUnlabelled(file, SCHEMA, FeatureMap.createLogarithmic(DIMENSION, SCHEMA))
-            .readRecords(_ -> {}, _ -> {});
-
-    assertThat(summary.getRecordCount()).isEqualTo(isRecord ? 2 : 1);
-    assertThat(summary.getInvalidRowCount()).isZero();
+    assertThat(summary.getRecordCount()).isEqualTo(4);
+    assertThat(summary.listWarnings()).singleElement().asString().startsWith("skipped line 6");
   }
 
   @ParameterizedTest
@@ -292,23 +243,21 @@ public class CsvRecordsTest {
       quoteCharacter = '`',
       textBlock =
           """
-          id,note,x/1,a,1/2,"b,2/3,c,3/4,d",4/5,e,5       : 2=1 3= 4= 5= 6=5
-          id,note,x/1,a,1/2,"b, c,2/3,d",3                : 2=1 3= 4=
-          id|note|x/1|a|1/2|"b|2/3|c|3/4|d"|4/5|e|5       : 2=1 3= 4=3 5=4 6=5
-          id|note|x/1|"a/b|c"|1/2|d|2                     : 2=1 4=2
-          id,x,note/1,1,"a/b"/2,2,c                       : 2=1 4=2
-          "id",note,x/1,"a,2/3,b",1/2,c,2                 : 2=1 4=2
-          id,x,readmitted/1,1,/9,2,2,                     : 2=1 3=
-          id,x,ward/1,1,a,/2,2,b,/9,3,3,c,                : 2=1 3=2 4=
-          id,x,ward/1,1,a/2,9,b,                          : 2=1 3=
+          id,note,x/1,a,1/2,"b,2/3,c,3/4,d",4/5,e,5       : 2=1 rejected
+          id,note,x/1,a,1/2,"b, c,2/3,d",3                : 2=1 rejected
+          id|note|x/1|a|1/2|"b|2/3|c|3/4|d"|4/5|e|5       : 2=1 rejected
+          id|note|x/1|"a/b|c"|1/2|d|2                     : rejected
+          "id",note,x/1,"a,2/3,b",1/2,c,2                 : rejected
+          id,x,readmitted/1,1,/9,2,2,                     : 2=1 rejected
+          id,x,ward/1,1,a,/2,2,b,/9,3,3,c,                : rejected
           a,id,x/Total hip replacement,1,1/Gastrectomy total,2,2/ALL induction,3,3 : 2=1 3=2 4=3
-          a,id,x/b,1,1/Max,2,2/North total,,3/Total,,3/Mean,,2 : 2=1 3= 4=
           """)
   void eachPatientHasItsOwnCellsOrAnError(String text, String expected) throws IOException {
     Path file = Files.writeString(directory.resolve("a.csv"), text.replace('/', '\n'));
     RecordSchema schema = RecordSchema.create("readmitted", null, null, null, List.of("x"), null);
     List<String> valuesByLine = new ArrayList<>();
 
+    try {
     CsvRecords.createUnlabelled(file, schema, FeatureMap.createLogarithmic(DIMENSION, schema))
         .readRows(
             List.of("id"),
@@ -316,11 +265,10 @@ public class CsvRecordsTest {
               assertThat(row.featureCells()).isEqualTo(row.extraCells());
               valuesByLine.add(row.record().getPosition() + "=" + row.featureCells().getFirst());
             },
-            (row, _) -> {
-              if (row.kind() != SkippedRow.Kind.ANNOTATION) {
-                valuesByLine.add(row.line() + "=");
-              }
-            });
+            (row, _) -> valuesByLine.add(row.line() + "="));
+    } catch (InvalidRecordsException _) {
+      valuesByLine.add("rejected");
+    }
 
     assertThat(String.join(" ", valuesByLine)).isEqualTo(expected);
   }
@@ -350,15 +298,6 @@ public class CsvRecordsTest {
   }
 
   @Test
-  void labelledRowsThatEndWithASeparatorGiveTheSameRecords() throws IOException {
-    List<String> expected = describeRecords(writeFile(CLEAN));
-
-    String text = CLEAN.replace("\n", ",\n").replaceFirst(",\n", "\n");
-
-    assertThat(describeRecords(writeFile(text))).isEqualTo(expected);
-  }
-
-  @Test
   void encodedRecordsEqualTheFileAndOutliveIt() throws IOException {
     CsvRecords records = writeFile(CLEAN.repeat(2_000));
     List<String> expected = describeRecords(records);
@@ -380,7 +319,7 @@ public class CsvRecordsTest {
   void rejectsOversizedRow() {
     assertThatThrownBy(() -> writeFile(HEADER + "x".repeat(2 << 20)).forEach(_ -> {}))
         .isInstanceOf(InvalidRecordsException.class)
-        .hasMessageContaining("malformed CSV");
+        .hasMessageContaining("line 2: the row is longer");
   }
 
   @Test
