@@ -22,3 +22,5 @@ deleted, created again and killed is then mistaken for a renamed one if its dire
 ## Cost
 
 Earlier releases read undeclared multi-line cells. An unattended import now takes each line as a row, because both readings have the same bytes and only one can be safe.
+
+`records import` took 5.0, 7.6 and 5.5 s for 400,000 generated rows of 8 columns, and 21.5 s for 4,000,000, in under 200 MB. The 32 cores had a load of over 100 from other jobs.

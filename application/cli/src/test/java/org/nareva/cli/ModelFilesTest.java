@@ -52,7 +52,6 @@ class ModelFilesTest {
             2,B,I10,pending,0,1
             3,B,I10,2,0,1
             4,A,E119,<1,1,0
-            Total,,,2,2,2
             """);
     undescribed = directory.resolve("undescribed");
     try (OutputStream output = Files.newOutputStream(undescribed)) {
@@ -60,7 +59,7 @@ class ModelFilesTest {
     }
     declared = directory.resolve("declared");
     runCommand(
-        "model", "declare", federation, undescribed, "--encoding=4", "--public", "-o", declared);
+        "model", "declare", federation, undescribed, "--encoding=5", "--public", "-o", declared);
     tuned = directory.resolve("tuned");
     assertThat(
             runCommand("model", "finetune", federation, csv, "--model", declared, "-o", tuned)
@@ -75,7 +74,7 @@ class ModelFilesTest {
         """
         {"federation":"test","privacy":"unnoised","records":{"label":"readmitted",\
         "positive_values":["1"],"negative_values":["0"],"categorical":["ward","diagnosis"],\
-        "numeric":["stay"],"code_lists":[],"code_systems":{"diagnosis":"icd10"},"encoding":4}}\
+        "numeric":["stay"],"code_lists":[],"code_systems":{"diagnosis":"icd10"},"encoding":5}}\
         """;
     assertThat(ModelFile.readFinite(tuned).metadata())
         .isEqualTo(Map.of("nareva.model", expected, "risk_calibration", "uncalibrated"));
@@ -86,9 +85,9 @@ class ModelFilesTest {
     CommandResult result = runCommand("model", "predict", federation, csv, "--model", tuned);
 
     assertThat(result.out())
-        .matches("line,probability\n3,(0\\.\\d+)\n4,\n5,(?!\\1)0\\.\\d+\n6,\\1\n");
+        .matches("line,probability\n2,\n3,(0\\.\\d+)\n4,\n5,(?!\\1)0\\.\\d+\n6,\\1\n");
     assertThat(result.err())
-        .contains("line 2: a row of units", "line 4, column \"stay\"", "line 7: a row of totals");
+        .contains("line 2, column \"stay\"", "line 4, column \"stay\"");
     assertThat(result.status()).isZero();
   }
 
@@ -101,7 +100,7 @@ class ModelFilesTest {
           code_systems.* | positive_values = ["1", "2"] | records.positive_values is [1], expected [1, 2]
           "ward",        | ''                         | records.categorical is [diagnosis, ward]
           ICD-10         | text                       | records.code_systems is {diagnosis=icd10}
-          code_systems.* | encoding = 1               | records.encoding is 4, expected 1
+          code_systems.* | encoding = 1               | records.encoding is 5, expected 1
           """)
   void everyCommandRefusesAModelOfOtherRecords(
       String regex, String replacement, String expectedMessage, @TempDir Path parent)
@@ -173,9 +172,9 @@ class ModelFilesTest {
         "model declare");
     assertRefused(runCommand("model", "declare", federation, file, "-o", file), "--encoding is 1");
     assertRefused(
-        runCommand("model", "declare", federation, file, "--encoding=4", "-o", csv), "exists");
+        runCommand("model", "declare", federation, file, "--encoding=5", "-o", csv), "exists");
     assertThat(
-            runCommand("model", "declare", federation, file, "--encoding=4", "-o", file).status())
+            runCommand("model", "declare", federation, file, "--encoding=5", "-o", file).status())
         .isZero();
     CommandResult prediction = runCommand("model", "predict", federation, csv, "--model", file);
     assertThat(prediction.status()).isZero();
@@ -183,7 +182,7 @@ class ModelFilesTest {
     assertRefused(
         runCommand("model", "publish", federation, file, "--timeout=1"), "must stay at its site");
     assertRefused(
-        runCommand("model", "declare", federation, file, "--encoding=4", "--public", "-o", file),
+        runCommand("model", "declare", federation, file, "--encoding=5", "--public", "-o", file),
         "cannot be replaced");
   }
 
