@@ -47,8 +47,7 @@ class DoctorRecordsTest {
         """,
         StandardOpenOption.APPEND);
 
-    assertThat(runCommand("doctor", nodeFile).out())
-        .contains("OK    trainer:");
+    assertThat(runCommand("doctor", nodeFile).out()).contains("OK    trainer:");
     assertThat(directory.resolve("records")).isEmptyDirectory();
   }
 

@@ -86,8 +86,7 @@ class ModelFilesTest {
 
     assertThat(result.out())
         .matches("line,probability\n2,\n3,(0\\.\\d+)\n4,\n5,(?!\\1)0\\.\\d+\n6,\\1\n");
-    assertThat(result.err())
-        .contains("line 2, column \"stay\"", "line 4, column \"stay\"");
+    assertThat(result.err()).contains("line 2, column \"stay\"", "line 4, column \"stay\"");
     assertThat(result.status()).isZero();
   }
 

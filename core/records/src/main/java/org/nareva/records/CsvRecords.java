@@ -1,9 +1,7 @@
 package org.nareva.records;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -36,7 +34,12 @@ public final class CsvRecords implements RecordSource {
     this(file, schema, featureMap, /* labelled= */ true, Declaration.NONE);
   }
 
-  private CsvRecords(Path file, RecordSchema schema, FeatureMap featureMap, boolean labelled, Declaration declaration) {
+  private CsvRecords(
+      Path file,
+      RecordSchema schema,
+      FeatureMap featureMap,
+      boolean labelled,
+      Declaration declaration) {
     this.declaration = declaration;
     this.file = file;
     this.schema = schema;
@@ -97,12 +100,7 @@ public final class CsvRecords implements RecordSource {
       Consumer<CsvRow> rows,
       BiConsumer<SkippedRow, List<String>> skippedRows)
       throws IOException {
-    CsvSummary summary =
-        visitRows(
-            ReadMode.ATTENDED,
-            extraColumns,
-            rows::accept,
-            skippedRows);
+    CsvSummary summary = visitRows(ReadMode.ATTENDED, extraColumns, rows::accept, skippedRows);
     Optional<String> problem = summary.findProblem();
     if (problem.isPresent()) {
       throw new InvalidRecordsException(file, problem.get());

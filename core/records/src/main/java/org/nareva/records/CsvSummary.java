@@ -119,11 +119,7 @@ public final class CsvSummary {
             && 100 * skippedRowCount > MAX_SKIPPED_PERCENT * rowCount)) {
       return Optional.of(
           "%d of %d rows cannot be read, and the limit is %d%%; for example %s"
-              .formatted(
-                  skippedRowCount,
-                  rowCount,
-                  MAX_SKIPPED_PERCENT,
-                  examples.getFirst()));
+              .formatted(skippedRowCount, rowCount, MAX_SKIPPED_PERCENT, examples.getFirst()));
     }
     return firstInvalidLabel != null && getMinorityClassCount() == 0
         ? Optional.of(firstInvalidLabel + ", and all valid rows have the same outcome")

@@ -36,7 +36,8 @@ public record Declaration(
 
   /** Of a snapshot's table, to which the hospital's declaration has already been applied. */
   static final Declaration SNAPSHOT =
-      new Declaration(',', '.', true, /* multilineCells= */ true, false, 1, null, "(?s).*", Map.of());
+      new Declaration(
+          ',', '.', true, /* multilineCells= */ true, false, 1, null, "(?s).*", Map.of());
 
   /**
    * One column's rules.

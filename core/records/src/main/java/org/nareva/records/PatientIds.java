@@ -9,8 +9,7 @@ final class PatientIds {
    * Digits in groups, or one word that has a digit or is as long as a pseudonym. So a caption such
    * as "Total", "7 Razem" or "Max:7" is no id.
    */
-  private static final String DEFAULT_PATTERN =
-      "[\\d ]++|(?=\\D*+\\d)[^ :()]++|[\\w+/=.-]{16,}+";
+  private static final String DEFAULT_PATTERN = "[\\d ]++|(?=\\D*+\\d)[^ :()]++|[\\w+/=.-]{16,}+";
 
   /** A placeholder, or a number that a spreadsheet has rounded. Patients would share either. */
   private static final Pattern INVALID_ID =

@@ -184,9 +184,11 @@ final class RecordTable implements Closeable {
         rejectRow(new SkippedRow(row.line(), Kind.MALFORMED, null, row.error()), skippedRows);
       } else if (source.isTyped() || hasNumber(row) || !handleHeader(row, skippedRows)) {
         visitRow(row, visitor, skippedRows);
-        if (ambiguousLine == 0 && numbers.isRowAmbiguous() && !numbers.doesRowContradictNotation()) {
- ambiguousLine = row.line();
-}
+        if (ambiguousLine == 0
+            && numbers.isRowAmbiguous()
+            && !numbers.doesRowContradictNotation()) {
+          ambiguousLine = row.line();
+        }
       }
     }
     if (ambiguousLine > 0 && numbers.doesTableContradictNotation()) {

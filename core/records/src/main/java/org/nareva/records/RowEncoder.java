@@ -4,13 +4,10 @@ import static org.nareva.records.FeatureHash.combine;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.nareva.records.SkippedRow.Kind;
 
 /**
@@ -115,8 +112,7 @@ public final class RowEncoder {
     }
   }
 
-  private List<Feature> getFeatures(String[] cells, int column)
-      throws InvalidCellException {
+  private List<Feature> getFeatures(String[] cells, int column) throws InvalidCellException {
     String cell = cells[column];
     List<Feature> features = featuresByCell.get(column).get(cell);
     if (features != null) {

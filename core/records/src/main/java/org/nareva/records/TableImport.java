@@ -135,7 +135,8 @@ public final class TableImport {
     columns.forEach(column -> profiles.add(new ColumnProfile(column)));
     try (var table = RecordTable.open(input, declaration, schema, columns, mode)) {
       writeHeader(columns);
-      var encoder = new RowEncoder(schema, /* hasLabel= */ true, FeatureMap.createRaw(1, schema), summary);
+      var encoder =
+          new RowEncoder(schema, /* hasLabel= */ true, FeatureMap.createRaw(1, schema), summary);
       var record = new EncodedRecord(1);
       table.visitRows(
           (line, cells, _) -> {
@@ -216,7 +217,8 @@ public final class TableImport {
     }
     // A character has at most 3 bytes, and the snapshot's reader must accept every row.
     if (rowText.length() > LineReader.MAX_LINE_LENGTH / 3
-        && rowText.toString().getBytes(StandardCharsets.UTF_8).length > LineReader.MAX_LINE_LENGTH) {
+        && rowText.toString().getBytes(StandardCharsets.UTF_8).length
+            > LineReader.MAX_LINE_LENGTH) {
       skipRow(new SkippedRow(line, Kind.INVALID, null, "the row is longer than 1 MiB"));
       return false;
     }

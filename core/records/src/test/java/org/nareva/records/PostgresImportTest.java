@@ -42,7 +42,10 @@ class PostgresImportTest {
     if (IS_ROOT) {
       Files.setOwner(
           directory,
-          directory.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody"));
+          directory
+              .getFileSystem()
+              .getUserPrincipalLookupService()
+              .lookupPrincipalByName("nobody"));
     }
     int port;
     try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {

@@ -25,7 +25,16 @@ import org.opentest4j.MultipleFailuresError;
 class TableImportTest {
   static final RecordSchema SCHEMA =
       RecordSchema.fromJson(
-          "label", null, null, List.of("ward"), List.of("stay"), List.of("dx"), null, 5, "mrn", null);
+          "label",
+          null,
+          null,
+          List.of("ward"),
+          List.of("stay"),
+          List.of("dx"),
+          null,
+          5,
+          "mrn",
+          null);
   static final Target TARGET = new Target.BuiltIn(SCHEMA, /* isByPatient= */ true);
 
   /** The snapshot's rows for the Parquet fixtures, which pyarrow wrote, and for the query. */

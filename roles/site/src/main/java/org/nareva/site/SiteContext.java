@@ -1,12 +1,12 @@
 package org.nareva.site;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.nareva.client.RoundSubscription;
 import org.nareva.client.Upstream;
-import java.nio.file.Path;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Settings;
 import org.nareva.protocol.v1.BlobRef;
@@ -15,8 +15,8 @@ import org.nareva.protocol.v1.SiteBudget;
 import org.nareva.site.ledger.BudgetStatus;
 import org.nareva.site.ledger.Ledger;
 import org.nareva.site.ledger.LedgerState;
-import org.nareva.site.records.SnapshotWatcher;
 import org.nareva.site.records.RecordsState;
+import org.nareva.site.records.SnapshotWatcher;
 import org.nareva.site.release.Outbox;
 import org.nareva.site.release.ReleaseSchedule;
 import org.nareva.site.release.Workspace;

@@ -24,15 +24,15 @@ import org.nareva.model.patient.PatientTrainer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.records.RecordSource;
+import org.nareva.records.Snapshot;
 import org.nareva.records.synthetic.SyntheticRecords;
 import org.nareva.site.ledger.Ledger;
 import org.nareva.site.ledger.LedgerOwner;
 import org.nareva.site.ledger.LedgerState;
-import org.nareva.records.Snapshot;
+import org.nareva.site.records.RecordsState;
 import org.nareva.site.records.SnapshotStore;
 import org.nareva.site.records.SnapshotTrainer;
 import org.nareva.site.records.SnapshotWatcher;
-import org.nareva.site.records.RecordsState;
 import org.nareva.site.release.Outbox;
 import org.nareva.site.release.ReleaseWarmUp;
 import org.nareva.site.storage.PlatformTask;
@@ -161,8 +161,8 @@ public final class SiteNode implements AutoCloseable {
   /**
    * Returns the site's own command, or else the readmission trainer on its records.
    *
-   * @throws IOException if the site's records are invalid. They are read now, because a failure during
-   *     a round would cost budget.
+   * @throws IOException if the site's records are invalid. They are read now, because a failure
+   *     during a round would cost budget.
    */
   public static Trainer createTrainer(NodeConfig config) throws IOException {
     return createTrainer(config, new SnapshotStore(config));

@@ -64,7 +64,9 @@ public final class SiteFixture implements AutoCloseable {
             federation.site,
             process,
             new TrainingPlan(
-                federation.site.getTrainer().isPresent() ? SiteNode.createTrainer(federation.site) : (model, round) -> trainer.computeUpdate(model, round),
+                federation.site.getTrainer().isPresent()
+                    ? SiteNode.createTrainer(federation.site)
+                    : (model, round) -> trainer.computeUpdate(model, round),
                 TensorLayout.ofVector("weights", federation.dimension),
                 trainingDuration,
                 /* sharesCores= */ true),

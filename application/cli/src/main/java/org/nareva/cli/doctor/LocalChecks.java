@@ -26,13 +26,12 @@ import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
 import org.nareva.config.Roster;
 import org.nareva.model.Trainer;
-import org.nareva.records.CsvSummary;
+import org.nareva.records.Snapshot;
 import org.nareva.site.SiteNode;
 import org.nareva.site.ledger.BudgetStatus;
 import org.nareva.site.records.SnapshotStore;
 import org.nareva.site.records.SnapshotTrainer;
 import org.nareva.site.records.SnapshotWatcher;
-import org.nareva.records.Snapshot;
 import org.nareva.site.training.TrainerTrial;
 import org.nareva.storage.DurableFiles;
 
@@ -255,7 +254,8 @@ public final class LocalChecks {
             detail + "; raise training_duration in policy.toml, or the federation's deadline");
   }
 
-  private static Diagnosis diagnoseRecords(Snapshot snapshot, List<String> warnings, boolean hasOneOutcome) {
+  private static Diagnosis diagnoseRecords(
+      Snapshot snapshot, List<String> warnings, boolean hasOneOutcome) {
     String detail =
         warnings.stream()
             .map(message -> "; " + message)

@@ -71,7 +71,8 @@ final class EvaluateCommand extends ScoringCommand {
         columns.stream().map(name -> schema.findCodeSystem(name).orElse(CodeSystem.TEXT)).toList();
     Table<String, String, Evaluation> subgroups = TreeBasedTable.create();
     CsvSummary summary =
-        new CsvRecords(csvFile, schema, featureMap).withDeclaration(declaration)
+        new CsvRecords(csvFile, schema, featureMap)
+            .withDeclaration(declaration)
             .readRows(
                 columns,
                 row -> {

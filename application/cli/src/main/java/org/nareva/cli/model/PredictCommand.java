@@ -11,7 +11,6 @@ import org.nareva.model.evaluation.ScoreExplainer;
 import org.nareva.records.CsvRecords;
 import org.nareva.records.CsvSummary;
 import org.nareva.records.RecordSchema;
-import org.nareva.records.SkippedRow;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -41,7 +40,8 @@ final class PredictCommand extends ScoringCommand {
       throw new IllegalArgumentException(
           "--explain must be 0 to %d, not %d".formatted(MAX_FEATURE_COUNT, featureCount));
     }
-    CsvRecords records = CsvRecords.createUnlabelled(csvFile, schema, featureMap).withDeclaration(declaration);
+    CsvRecords records =
+        CsvRecords.createUnlabelled(csvFile, schema, featureMap).withDeclaration(declaration);
     // The last row can reject the file, and so show that earlier scores would be wrong.
     records.readRows(idColumns, _ -> {}, (_, _) -> {});
     var output = new CsvOutput(out);

@@ -36,7 +36,9 @@ final class RecalibrateCommand extends ScoringCommand {
     requireModelOutput(output);
     var evaluation = new Evaluation(weights);
     CsvSummary summary =
-        new CsvRecords(csvFile, schema, featureMap).withDeclaration(declaration).readRecords(evaluation::addRecord, _ -> {});
+        new CsvRecords(csvFile, schema, featureMap)
+            .withDeclaration(declaration)
+            .readRecords(evaluation::addRecord, _ -> {});
     if (summary.getMinorityClassCount() < FineTuning.MIN_OUTCOME_COUNT) {
       throw new InvalidRecordsException(
           csvFile,

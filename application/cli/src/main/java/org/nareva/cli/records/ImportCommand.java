@@ -30,7 +30,10 @@ import picocli.CommandLine.Spec;
 final class ImportCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
-  @Parameters(index = "0", paramLabel = "CONFIG", description = "The site's directory or node.toml.")
+  @Parameters(
+      index = "0",
+      paramLabel = "CONFIG",
+      description = "The site's directory or node.toml.")
   Path configPath;
 
   @Parameters(
@@ -78,7 +81,9 @@ final class ImportCommand implements Callable<Integer> {
           "Imported %d records, and skipped %d rows%s.%n",
           manifest.recordCount(),
           manifest.skippedRowCount(),
-          manifest.skippedRowCount() == 0 ? "" : ", which " + Snapshot.SKIPPED_ROWS_NAME + " lists");
+          manifest.skippedRowCount() == 0
+              ? ""
+              : ", which " + Snapshot.SKIPPED_ROWS_NAME + " lists");
     }
     out.println("Snapshot: " + store.getLink());
     return ExitCode.OK;

@@ -29,7 +29,6 @@ import org.nareva.records.FeatureMap;
 import org.nareva.records.InvalidRecordsException;
 import org.nareva.records.RecordSchema;
 import org.nareva.records.RecordSource;
-import org.nareva.records.SkippedRow;
 
 public class CsvRecordsTest {
   private static final int DIMENSION = 10_000;
@@ -142,13 +141,7 @@ public class CsvRecordsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "a,pending,b,1",
-        "a,1,b,maybe",
-        "\"a\"b,1,b,1",
-        "\uFFFD,1,b,1"
-      })
+  @ValueSource(strings = {"a,pending,b,1", "a,1,b,maybe", "\"a\"b,1,b,1", "\uFFFD,1,b,1"})
   void invalidRowChangesNoOtherRow(String row) throws IOException {
     String leadingRows = CLEAN + "a,1,\"I10 J44\",0\n\n\r\n\n";
     List<String> expected = describeRecords(writeFile(leadingRows + CLEAN));
@@ -258,14 +251,14 @@ public class CsvRecordsTest {
     List<String> valuesByLine = new ArrayList<>();
 
     try {
-    CsvRecords.createUnlabelled(file, schema, FeatureMap.createLogarithmic(DIMENSION, schema))
-        .readRows(
-            List.of("id"),
-            row -> {
-              assertThat(row.featureCells()).isEqualTo(row.extraCells());
-              valuesByLine.add(row.record().getPosition() + "=" + row.featureCells().getFirst());
-            },
-            (row, _) -> valuesByLine.add(row.line() + "="));
+      CsvRecords.createUnlabelled(file, schema, FeatureMap.createLogarithmic(DIMENSION, schema))
+          .readRows(
+              List.of("id"),
+              row -> {
+                assertThat(row.featureCells()).isEqualTo(row.extraCells());
+                valuesByLine.add(row.record().getPosition() + "=" + row.featureCells().getFirst());
+              },
+              (row, _) -> valuesByLine.add(row.line() + "="));
     } catch (InvalidRecordsException _) {
       valuesByLine.add("rejected");
     }

@@ -54,7 +54,8 @@ record SourceStamp(String realPath, long inode, long fingerprint) {
             FileStamp stamp = FileStamp.read(file);
             String state =
                 "%s\0%d %d %s"
-                    .formatted(source.relativize(file), stamp.inode(), stamp.size(), stamp.changeTime());
+                    .formatted(
+                        source.relativize(file), stamp.inode(), stamp.size(), stamp.changeTime());
             fingerprint[0] +=
                 Hashing.farmHashFingerprint64().hashString(state, StandardCharsets.UTF_8).asLong();
             return FileVisitResult.CONTINUE;

@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.nareva.config.FileStamp;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.PrivacyUnit;
 import org.nareva.config.RecordsConfig;
@@ -21,8 +20,8 @@ import org.nareva.config.Settings;
 import org.nareva.config.TrainerConfig;
 import org.nareva.model.ModelFile;
 import org.nareva.model.Trainer;
-import org.nareva.records.TimeBudget;
 import org.nareva.records.Snapshot;
+import org.nareva.records.TimeBudget;
 import org.nareva.site.records.SnapshotStore;
 import org.nareva.site.storage.SiteStorage;
 import org.nareva.storage.DurableFiles;
@@ -88,8 +87,7 @@ public final class CommandTrainer implements Trainer {
       builder.environment().putAll(createRunEnvironment(run, round, budget));
       return TrainerProcess.run(
               builder, getLogFile(node, round), (input, size) -> readUpdate(input, size, model))
-          .orElseThrow(
-              () -> new IOException("the command wrote no regular file at NAREVA_OUTPUT"));
+          .orElseThrow(() -> new IOException("the command wrote no regular file at NAREVA_OUTPUT"));
     } catch (IOException | InterruptedException e) {
       if (e instanceof TrainerSetupException && round != TrainerTrial.ROUND) {
         needsProbe = true;
@@ -160,7 +158,8 @@ public final class CommandTrainer implements Trainer {
     environment.put("NAREVA_CLIP_NORM", Double.toString(settings.clipNorm()));
     environment.put("NAREVA_SITE", node.getSelf().id());
     if (node.getRecords() instanceof RecordsConfig.Csv(Path path)) {
-      environment.put("NAREVA_RECORDS", snapshot.map(Snapshot::getRecordsPath).orElse(path).toString());
+      environment.put(
+          "NAREVA_RECORDS", snapshot.map(Snapshot::getRecordsPath).orElse(path).toString());
     }
     return environment;
   }

@@ -74,7 +74,8 @@ public final class TrainerSandbox {
   private final List<String> prefix = new ArrayList<>(LAUNCHER);
 
   /** Throws {@link ConfigException} if bubblewrap is missing or a path would expose the node. */
-  TrainerSandbox(NodeConfig node, TrainerConfig config, Optional<Path> snapshotDirectory) throws IOException {
+  TrainerSandbox(NodeConfig node, TrainerConfig config, Optional<Path> snapshotDirectory)
+      throws IOException {
     this.config = config;
     scratchSize =
         ((long) config.scratchMebibytes() << 20)
@@ -147,7 +148,8 @@ public final class TrainerSandbox {
     return command;
   }
 
-  private static List<Path> listReadablePaths(NodeConfig node, TrainerConfig config, boolean hasSnapshot) {
+  private static List<Path> listReadablePaths(
+      NodeConfig node, TrainerConfig config, boolean hasSnapshot) {
     List<Path> paths = new ArrayList<>();
     SYSTEM_PATHS.stream().map(Path::of).filter(Files::exists).forEach(paths::add);
     paths.add(config.directory());

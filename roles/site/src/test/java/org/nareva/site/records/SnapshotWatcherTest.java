@@ -160,7 +160,9 @@ class SnapshotWatcherTest {
 
   private void renameExport(String text) throws IOException {
     Files.move(
-        Files.writeString(file.resolveSibling("a.tmp"), text), file, StandardCopyOption.ATOMIC_MOVE);
+        Files.writeString(file.resolveSibling("a.tmp"), text),
+        file,
+        StandardCopyOption.ATOMIC_MOVE);
   }
 
   private long pollRecordCount() throws InterruptedException {

@@ -9,12 +9,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.config.FederationFile;
-import org.nareva.config.FileStamp;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Provisioner;
+import org.nareva.records.RecordsInput;
 import org.nareva.site.records.SnapshotStore;
 import org.nareva.site.records.SnapshotTrainer;
-import org.nareva.records.RecordsInput;
 
 @Timeout(120)
 class TrainerTrialTest {
