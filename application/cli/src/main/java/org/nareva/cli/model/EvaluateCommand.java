@@ -72,6 +72,7 @@ final class EvaluateCommand extends ScoringCommand {
     Table<String, String, Evaluation> subgroups = TreeBasedTable.create();
     CsvSummary summary =
         new CsvRecords(csvFile, schema, featureMap)
+            .withDeclaration(declaration)
             .readRows(
                 columns,
                 row -> {
