@@ -182,7 +182,9 @@ public final class NodeDirectory {
   /** Returns whether a release without certificates stored {@code roster} as the active one. */
   boolean hasMigratedRoster(Roster roster) {
     try {
-      return roster.toBytes().equals(ByteString.copyFrom(ConfigFiles.read(dataDirectory.resolve(ROSTER_FILE_NAME))));
+      return roster
+          .toBytes()
+          .equals(ByteString.copyFrom(ConfigFiles.read(dataDirectory.resolve(ROSTER_FILE_NAME))));
     } catch (ConfigException _) {
       return false;
     }

@@ -89,9 +89,7 @@ public final class RosterStore {
     if (update.hasActive()) {
       CertifiedRoster active = next.parseRoster(update.getActive());
       next =
-          knowsRounds
-              ? next.activateRoster(active, this::mayReturnTo)
-              : next.publishRoster(active);
+          knowsRounds ? next.activateRoster(active, this::mayReturnTo) : next.publishRoster(active);
     }
     changeState(next, writer);
   }
@@ -116,7 +114,8 @@ public final class RosterStore {
   }
 
   private boolean mayReturnTo(Roster roster) {
-    return !hasMigratedRoster && roster.findMember(membership.self().id()).flatMap(this::findIdentity).isPresent();
+    return !hasMigratedRoster
+        && roster.findMember(membership.self().id()).flatMap(this::findIdentity).isPresent();
   }
 
   private void changeState(RosterState next, FileWriter writer) throws IOException {

@@ -2,11 +2,10 @@ package org.nareva.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.nareva.bench.history.HistoryEvent.PaymentObserved;
-import java.nio.charset.StandardCharsets;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,6 +26,7 @@ import org.nareva.bench.history.HistoryEvent.HeaderInfo;
 import org.nareva.bench.history.HistoryEvent.HeaderRecorded;
 import org.nareva.bench.history.HistoryEvent.OfferReserved;
 import org.nareva.bench.history.HistoryEvent.OfferSent;
+import org.nareva.bench.history.HistoryEvent.PaymentObserved;
 import org.nareva.bench.history.HistoryEvent.ReceiptReceived;
 import org.nareva.bench.history.HistoryEvent.ReleaseDrawn;
 import org.nareva.bench.history.HistoryEvent.SiteObservation;

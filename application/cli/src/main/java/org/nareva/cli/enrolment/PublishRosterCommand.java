@@ -1,6 +1,5 @@
 package org.nareva.cli.enrolment;
 
-import org.nareva.client.RosterWatcher;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -11,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import org.nareva.cli.common.ClientOptions;
 import org.nareva.client.RosterPublisher;
+import org.nareva.client.RosterWatcher;
 import org.nareva.client.UnavailableException;
 import org.nareva.config.CertifiedRoster;
 import org.nareva.config.ConfigException;
@@ -60,7 +60,8 @@ final class PublishRosterCommand implements Callable<Integer> {
         publisher.storeAtGroup(groupId);
       }
       if (!roster.isEmergency()) {
-        // The roster can become active at any moment, and renew this operator's or the leader's keys.
+        // The roster can become active at any moment, and renew this operator's or the leader's
+        // keys.
         NodeConfig refreshed = options.loadOperatorConfig();
         try (var _ = RosterWatcher.start(refreshed)) {
           sendToLeader(refreshed, certified.toMessage().toByteString());

@@ -80,7 +80,8 @@ class RiskCalibrationTest {
     Path csv = writeRecords(directory);
     Path nodes = directory.resolve("federation");
     Path model = directory.resolve("model");
-    try (var federation = new InProcessFederation(Provisioner.create(createFile(directory, csv, 20, 20), nodes))) {
+    try (var federation =
+        new InProcessFederation(Provisioner.create(createFile(directory, csv, 20, 20), nodes))) {
       federation.usesBuiltInTrainer = true;
       federation.startNodes();
       federation.resumeTraining();
@@ -88,7 +89,8 @@ class RiskCalibrationTest {
 
       assertThat(runCommand("model", "get", nodes, "--version=13", "-o", model).status()).isZero();
       assertThat(SlopeQuery.findIn(Safetensors.readFloats(model))).isPresent();
-      assertThat(runCommand("model", "evaluate", nodes, csv).out()).containsPattern("Calibration slope (0.9|1.0)");
+      assertThat(runCommand("model", "evaluate", nodes, csv).out())
+          .containsPattern("Calibration slope (0.9|1.0)");
       CommandResult audit =
           AuditRunner.runAudit(federation, federation.getHttpUri("national-0"), "audit.json");
       assertThat(audit.status()).as(audit.err()).isZero();
@@ -98,11 +100,12 @@ class RiskCalibrationTest {
   private static Path writeRecords(Path directory) throws Exception {
     String rows =
         "A,1\n".repeat(20) + "A,0\n".repeat(180) + "B,1\n".repeat(4) + "B,0\n".repeat(196);
-    return
-        Files.writeString(directory.resolve("records.csv"), "ward,readmitted\n" + rows.repeat(2));
+    return Files.writeString(
+        directory.resolve("records.csv"), "ward,readmitted\n" + rows.repeat(2));
   }
 
-  private static FederationFile createFile(Path directory, Path csv, int plannedRounds, int maxRounds) throws Exception {
+  private static FederationFile createFile(
+      Path directory, Path csv, int plannedRounds, int maxRounds) throws Exception {
     String text =
         """
         name = "test"
@@ -111,15 +114,13 @@ class RiskCalibrationTest {
         model.dimension = 1000
         records = { label = "readmitted", categorical = ["ward"] }
         regions = [{ id = "north", sites = 8 }]
-        """.formatted(plannedRounds, maxRounds);
+        """
+            .formatted(plannedRounds, maxRounds);
     Settings settings =
         FederationFile.load(Files.writeString(directory.resolve("f.toml"), text)).settings();
-    return
-        FederationFile.createLocal(settings, List.of(8), 1, 1)
-            .mapNodes(
-                node ->
-                    node.role() == Role.SITE
-                        ? node.withRecords(1, new RecordsConfig.Csv(csv))
-                        : node);
+    return FederationFile.createLocal(settings, List.of(8), 1, 1)
+        .mapNodes(
+            node ->
+                node.role() == Role.SITE ? node.withRecords(1, new RecordsConfig.Csv(csv)) : node);
   }
 }

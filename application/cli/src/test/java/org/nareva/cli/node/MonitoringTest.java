@@ -3,14 +3,6 @@ package org.nareva.cli.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.nareva.client.RosterExchange;
-import org.nareva.storage.DurableFiles;
-import org.nareva.config.Identity;
-import org.nareva.config.CertifiedRoster;
-import org.nareva.config.NodeConfig;
-import org.nareva.config.Roster;
-import org.nareva.protocol.v1.RosterCertificate;
-import java.nio.file.StandardCopyOption;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -18,6 +10,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -28,25 +21,31 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.nareva.cli.CommandResult;
 import org.nareva.cli.JvmCommand;
 import org.nareva.cli.Main;
+import org.nareva.client.RosterExchange;
 import org.nareva.config.Address;
+import org.nareva.config.CertifiedRoster;
 import org.nareva.config.EnrolmentRequest;
 import org.nareva.config.FederationDirectory;
 import org.nareva.config.FederationFile;
 import org.nareva.config.FreePorts;
+import org.nareva.config.Identity;
 import org.nareva.config.Member;
+import org.nareva.config.NodeConfig;
 import org.nareva.config.NodeDirectory;
 import org.nareva.config.Provisioner;
 import org.nareva.config.Role;
 import org.nareva.config.RootKey;
+import org.nareva.config.Roster;
 import org.nareva.config.RosterDraft;
 import org.nareva.config.Schedule;
 import org.nareva.config.Settings;
 import org.nareva.monitoring.CertificateWarnings;
 import org.nareva.monitoring.PrometheusMonitor;
 import org.nareva.privacy.Budget;
+import org.nareva.protocol.v1.RosterCertificate;
+import org.nareva.storage.DurableFiles;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -200,12 +199,16 @@ class MonitoringTest {
         certificate.putSignatures(holder.id(), CertifiedRoster.signVote(roster, identity));
       }
     }
-    national.getRosters().activateRoster(new CertifiedRoster(roster, certificate.build()), DurableFiles::write);
+    national
+        .getRosters()
+        .activateRoster(new CertifiedRoster(roster, certificate.build()), DurableFiles::write);
     return national;
   }
 
   private static void sendRoster(String id, NodeConfig national) {
-    var _ = new RosterExchange(national, TIMEOUT).exchangeWithServer(national.getRoster().findMember(id).orElseThrow());
+    var _ =
+        new RosterExchange(national, TIMEOUT)
+            .exchangeWithServer(national.getRoster().findMember(id).orElseThrow());
   }
 
   @Test

@@ -140,7 +140,9 @@ final class ProblemFinder {
         "key holder",
         "A round needs %d. Repair the data directory of each.".formatted(Roster.KEY_THRESHOLD));
     Set<String> emptyIds =
-        Maps.filterValues(replies.holders(), KeyHolderStatus::getIsEmpty).keySet();
+        Sets.difference(
+            Maps.filterValues(replies.holders(), KeyHolderStatus::getIsEmpty).keySet(),
+            Set.copyOf(replies.listUnreachableHolderIds()));
     addProblem(
         lacksHolders ? CRITICAL : WARNING,
         emptyIds.stream().sorted(),
