@@ -23,4 +23,8 @@ A publication that stops halfway uses up its version at the holders that signed,
 
 - Enforcing revocations at the TLS handshake seemed enough. But dishonest aggregators could leave the roster pending forever, and keep listing a revoked site. Holders now refuse keys for further rounds.
 - A node that starts with only an installed roster was to yield to any certified one. A replayed old roster would then bring back replaced keys, so it steps back by one version at most.
-- The operator was to send the roster to regional replicas. They accept no message above 272 KiB, so it only tells them the version, and they fetch it.
+- The operator was to send the roster to regional replicas. They accept no message above 272 KiB, so a roster above 256 KiB is only announced, and they fetch it.
+  Announcing alone failed when the only national replica moved: the regions knew no address to fetch from.
+- Roster 1 needs no certificate. So just after an upgrade, one wiped replica with roster 1 took every node back from its uncertified roster 2, and the federation hung.
+  A roster that an earlier release stored as active is now not provisional.
+- `roster publish` read the rosters once before its last call. A renewal of the only national replica that became active in between made it fail, so it now follows them during that call.

@@ -178,8 +178,7 @@ class MonitoringTest {
         .contains("keyholder-0 expired");
   }
 
-  /** Passes the request as unexpired, so that the test need not wait for {@code expiry}. */
-  /** Returns the national replica, with the certified roster that lists the new keys. */
+  /** Returns the national replica, with a certified roster whose new keys may have expired. */
   private NodeConfig renewKeys(String id, Instant expiry) throws IOException {
     NodeConfig national = federation.loadNode("national-0");
     Path node = federation.getNodeFile(id);
