@@ -1,12 +1,14 @@
 package org.nareva.records;
 
 import dev.hardwood.InputFile;
+import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.row.PqList;
 import dev.hardwood.schema.SchemaNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ParquetSource implements RowSource {
   private final Path path;
   private final ParquetFileReader file;
+  private final List<SchemaNode> nodes;
   private final List<String> names;
   private @Nullable RowReader rows;
   private long rowNumber;
@@ -26,7 +29,8 @@ final class ParquetSource implements RowSource {
     } catch (IOException | RuntimeException e) {
       throw createError(e);
     }
-    names = file.getFileSchema().getRootNode().children().stream().map(SchemaNode::name).toList();
+    nodes = file.getFileSchema().getRootNode().children();
+    names = nodes.stream().map(SchemaNode::name).toList();
   }
 
   @Override
@@ -51,8 +55,7 @@ final class ParquetSource implements RowSource {
       rows.next();
       List<String> fields = new ArrayList<>(names.size());
       for (int index = 0; index < names.size(); index++) {
-        Object value = rows.isNull(index) ? null : rows.getValue(index);
-        fields.add(TypedValues.formatValue(value instanceof PqList list ? list.values() : value));
+        fields.add(TypedValues.formatValue(rows.isNull(index) ? null : readValue(rows, index)));
       }
       return new Row(++rowNumber, fields);
     } catch (RuntimeException e) {
@@ -66,6 +69,24 @@ final class ParquetSource implements RowSource {
       if (rows != null) {
         rows.close();
       }
+    }
+  }
+
+  private Object readValue(RowReader row, int index) {
+    boolean isUnsigned =
+        nodes.get(index) instanceof SchemaNode.PrimitiveNode node
+            && node.logicalType() instanceof LogicalType.IntType type
+            && !type.isSigned();
+    try {
+      return switch (isUnsigned ? row.getRawValue(index) : row.getValue(index)) {
+        case Integer number when isUnsigned -> Integer.toUnsignedString(number);
+        case Long number when isUnsigned -> Long.toUnsignedString(number);
+        case PqList list -> list.values();
+        case Object value -> value;
+      };
+    } catch (DateTimeException _) {
+      // One patient's cell must not reject the file.
+      return "(invalid time)";
     }
   }
 

@@ -15,6 +15,9 @@ final class PatientIds {
   private static final Pattern INVALID_ID =
       Pattern.compile("[^\\p{L}\\p{N}]*+|na|none|\\d(?:[.,]\\d++)?e\\+\\d++");
 
+  /** A declared pattern can use several stack frames for each character. */
+  private static final int MAX_MATCHED_LENGTH = 256;
+
   private static final CellEncoding ID_ENCODING = CellEncoding.create(3, CodeSystem.INTEGER);
 
   private final Pattern pattern;
@@ -42,6 +45,10 @@ final class PatientIds {
   }
 
   void requirePattern(String cell) throws InvalidCellException {
+    if (isDeclared && cell.length() > MAX_MATCHED_LENGTH) {
+      throw new InvalidCellException(
+          "id_pattern applies to ids of at most " + MAX_MATCHED_LENGTH + " characters");
+    }
     if ((isDeclared || !isPlainInteger(cell))
         && !pattern.matcher(cell).matches()
         && !pattern.matcher(CellText.normalizeSpacing(CellText.unwrapText(cell))).matches()) {

@@ -2,12 +2,14 @@ package org.nareva.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -202,6 +204,39 @@ class TableImportTest {
     assertThat(readRows(importFile(file, Declaration.NONE))).containsExactly("1,a,2,,1,1");
     assertThatThrownBy(() -> importFile(truncateFile(file), Declaration.NONE))
         .hasMessageContaining("gzip file is incomplete");
+  }
+
+  /** pyarrow wrote the file. Its unused last column has the time 24:00:00. */
+  @Test
+  void readsUnsignedParquetIntegersBesideAnInvalidTime() throws IOException {
+    Snapshot snapshot =
+        importFile(Path.of("src/test/resources/unsigned.parquet"), Declaration.NONE);
+
+    assertThat(readRows(snapshot))
+        .containsExactly("3000000000,9223372036854775809,2,I10,1,3000000000");
+  }
+
+  @Test
+  void skipsAnIdThatIsTooLongForADeclaredPattern() throws IOException {
+    String text = "H/1,a,2,I10,1/" + "1-".repeat(10_000) + ",a,2,I10,1";
+
+    assertThat(readRows(importText(text, "id_pattern = '(\\d|-)+'"))).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the JDK ignores an incomplete header after a member",
+      withExceptions = MultipleFailuresError.class)
+  void rejectsGzipThatEndsInTheHeaderOfALaterMember() throws IOException {
+    Path file = directory.resolve("export.gz");
+    try (var output = new GZIPOutputStream(Files.newOutputStream(file))) {
+      output.write("mrn,ward,stay,dx,label\n1,a,2,,1\n".getBytes(StandardCharsets.UTF_8));
+    }
+    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 5), StandardOpenOption.APPEND);
+
+    Throwable failure = catchThrowable(() -> importFile(file, Declaration.NONE));
+
+    assertSoftly(softly -> softly.assertThat(failure).isInstanceOf(InvalidRecordsException.class));
   }
 
   static List<String> readRows(Snapshot snapshot) throws IOException {

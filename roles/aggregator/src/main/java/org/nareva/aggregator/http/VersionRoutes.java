@@ -4,9 +4,12 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpFields;
@@ -14,6 +17,7 @@ import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Request;
 import org.nareva.aggregator.serving.FileLease;
 import org.nareva.aggregator.serving.FileSource;
+import org.nareva.config.CertifiedRoster;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Roster;
 import org.nareva.documents.Artifact;
@@ -30,6 +34,9 @@ import org.nareva.protocol.v1.Version;
 /** The paths under {@code /v1}. A cache must revalidate a numbered version, and store no other. */
 final class VersionRoutes implements AutoCloseable {
   private static final Pattern PATH = Pattern.compile("/v1/models/([^/]+)(?:/([^/]+))?/?");
+
+  /** After an upgrade, versions are served seconds before each replica has the certificate. */
+  private static final Duration CERTIFICATE_TIMEOUT = Duration.ofSeconds(12);
 
   private final NodeConfig config;
   private final BatchedVersions versions;
@@ -56,7 +63,7 @@ final class VersionRoutes implements AutoCloseable {
           () -> roster.toBytes().toByteArray());
     }
     if (path.equals("/v1/roster/certificate")) {
-      byte[] certificate = config.getRosters().getState().active().certificate().toByteArray();
+      byte[] certificate = awaitCertifiedRoster().certificate().toByteArray();
       return responses.getReply(
           Hashes.toHex(Hashes.compute(certificate)), Reply.BINARY, false, () -> certificate);
     }
@@ -193,5 +200,20 @@ final class VersionRoutes implements AutoCloseable {
                 new RefusedException(
                     Reason.NOT_FOUND,
                     "version " + version.getNumber() + " has no file \"" + name + "\""));
+  }
+
+  /** Returns the active roster, which has no certificate yet if the timeout passes. */
+  private CertifiedRoster awaitCertifiedRoster() throws InterruptedException {
+    var changes = new Semaphore(0);
+    Runnable listener = changes::release;
+    config.addRosterListener(listener);
+    try {
+      if (!config.getRosters().getState().active().isCertified()) {
+        var _ = changes.tryAcquire(CERTIFICATE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+      }
+      return config.getRosters().getState().active();
+    } finally {
+      config.removeRosterListener(listener);
+    }
   }
 }
