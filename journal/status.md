@@ -21,16 +21,19 @@ No work on speed, on the loss of a region or on large models has begun. All test
 ## Do next
 
 1. Run all of `testing/regression/cases.txt`, and the history scenarios `mixed`, `restores`, `doubt`, `cap`, `quorum` and `outages`, with roster publications. The rosters, the spend at the key holders and the import
-   were merged last. Scenarios that expect a doubt after the loss of both tiers need adapting, since sites now recover the exact total.
+   were merged last. The cases under `records/`, `clients/` and `site/` are not adapted to the import. Scenarios that expect a doubt after the loss of both tiers need adapting, since sites now recover the exact total.
 2. Have a new tester try the rosters, the spend at the key holders and the hospital unit's slope search on the real programs. Only the checkpoint, grants and restarts [have had one](review-checkpoint-and-grants.md) under faults.
+   A tester tried the import's files and read step 1 of the proof, but not its rounding bounds. Three of its findings are fixed and four are known issues; the messages for LZ4, Brotli and a damaged gzip trailer name no cause.
 3. Make the replaced fault tests as strict as their predecessors, with an independent check:
    - Both history checkers allow a payment 30 s after its cause, where the promise is 2 s. The benchmark's checker has no planted bug for the rosters' rules.
    - `RestoreSchedule` runs 20 schedules instead of 200. The health step `RECOVERY` lost its test. `known/21` accepts any failure of `waive`.
    - `ForeignDiskTest` requires a reported loss, and no longer a refusal. `EarlySpecTest` awaits a dead region for a receipt, not a header.
    - `RosterActivationTest` has fewer scenarios than the three classes that it replaced. No deleted class was compared with its successor by somebody else.
    - Two tests of the witness quorum in `NationalPolicyTest` and `EarlySpecTest`, and `KeyHolderProcessTest`, were deleted with their mechanisms. `MonitoringTest` now sends a certified roster.
+   - `SnapshotWatcherTest` is smaller than the file monitor's tests, and `PatientRowsTest` no longer generates line breaks in cells.
+   - `MajorityRestartTest` now isolates the leader before it reconnects the lagging replica. In the other order the entry could be replicated, and the test hung.
 4. Give each known issue whose test is "None" an expected failure, where one is possible. The same for three limits of the checkpoint: a request for a far later round, a read-only `first-start`, and 5 stolen keys of an old roster.
-5. Shrink `aggregator`. Split `Settings`, `LocalReplica` and `GroupState`, remove `config`'s dependency on `model`, and move the ledger's and the roster's old formats into `migration`.
+5. Shrink `aggregator`. Split `Settings`, `LocalReplica` and `GroupState`, remove `config`'s dependency on `model`, and move the ledger's and the roster's old formats into `migration`. The regression cases have several copies of one harness.
 6. A leader with a slow uplink stays the leader. It needs a trial of bandwidth; timing a ping would pass only the unit test.
 7. The dashboard's misleading states are untouched.
 

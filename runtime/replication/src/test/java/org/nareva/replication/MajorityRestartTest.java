@@ -128,8 +128,9 @@ class MajorityRestartTest {
               });
       isSent.await();
       rolledBack.rollBackDisk();
-      lagging.setIsolated(false);
+      // In the other order, the leader could still replicate the entry.
       leader.setIsolated(true);
+      lagging.setIsolated(false);
       rolledBack.start();
       cluster.awaitLeader(leader).propose("later").get();
 
