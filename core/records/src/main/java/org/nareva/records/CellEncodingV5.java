@@ -28,7 +28,7 @@ record CellEncodingV5(CellEncoding base, @Nullable CodeSystem system) implements
   }
 
   private String rewriteCell(String cell) {
-    String text = BYTES_LITERAL.matcher(cell).replaceAll("$1");
+    String text = cell.contains("b'") ? BYTES_LITERAL.matcher(cell).replaceAll("$1") : cell;
     if (text.strip().equalsIgnoreCase(NumberParser.NULL_MARKER)) {
       return "";
     }

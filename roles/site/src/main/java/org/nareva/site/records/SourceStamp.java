@@ -49,7 +49,7 @@ record SourceStamp(String realPath, long inode, long fingerprint) {
             return addFile(file);
           }
 
-          /** A sum does not depend on the order of the entries. */
+          // A sum does not depend on the order of the entries.
           private FileVisitResult addFile(Path file) {
             FileStamp stamp = FileStamp.read(file);
             String state =
