@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import org.nareva.bench.history.HistoryEvent.HeaderInfo;
 import org.nareva.bench.history.HistoryEvent.HeaderRecorded;
 import org.nareva.bench.history.HistoryEvent.OfferReserved;
 import org.nareva.bench.history.HistoryEvent.OfferSent;
+import org.nareva.bench.history.HistoryEvent.PaymentObserved;
 import org.nareva.bench.history.HistoryEvent.ReceiptReceived;
 import org.nareva.bench.history.HistoryEvent.ReleaseDrawn;
 import org.nareva.bench.history.HistoryEvent.SiteObservation;
@@ -59,6 +61,7 @@ class NamedFailureTest {
       assertThat(collectSites(OfferSent.class, round)).containsExactlyInAnyOrderElementsOf(listed);
       Map<String, SiteObservation> lastEvents =
           streamSiteEvents(SiteObservation.class, round)
+              .filter(event -> !(event instanceof PaymentObserved))
               .collect(Collectors.toMap(SiteObservation::site, event -> event, (_, last) -> last));
       lastEvents.forEach(
           (site, event) ->
@@ -137,7 +140,8 @@ class NamedFailureTest {
     List<String> logLines = new ArrayList<>();
     try (Stream<Path> files = Files.walk(directory)) {
       for (Path file : files.filter(path -> path.toString().endsWith(".log")).toList()) {
-        logLines.addAll(Files.readAllLines(file));
+        // A key holder's checkpoint is a binary file with the same extension.
+        logLines.addAll(Files.readAllLines(file, StandardCharsets.ISO_8859_1));
       }
     }
     logLines.removeIf(line -> !line.contains("stepping down"));

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import org.nareva.cli.common.ClientOptions;
 import org.nareva.client.RosterPublisher;
+import org.nareva.client.RosterWatcher;
 import org.nareva.client.UnavailableException;
 import org.nareva.config.CertifiedRoster;
 import org.nareva.config.ConfigException;
@@ -59,8 +60,12 @@ final class PublishRosterCommand implements Callable<Integer> {
         publisher.storeAtGroup(groupId);
       }
       if (!roster.isEmergency()) {
-        // The roster may already be active, and have renewed this operator's or the leader's keys.
-        sendToLeader(options.loadOperatorConfig(), certified.toMessage().toByteString());
+        // The roster can become active at any moment, and renew this operator's or the leader's
+        // keys.
+        NodeConfig refreshed = options.loadOperatorConfig();
+        try (var _ = RosterWatcher.start(refreshed)) {
+          sendToLeader(refreshed, certified.toMessage().toByteString());
+        }
       }
     } catch (RefusedException | UnavailableException e) {
       throw new IllegalStateException(

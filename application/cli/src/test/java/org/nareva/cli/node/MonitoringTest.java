@@ -10,6 +10,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -20,25 +21,31 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.nareva.cli.CommandResult;
 import org.nareva.cli.JvmCommand;
 import org.nareva.cli.Main;
+import org.nareva.client.RosterExchange;
 import org.nareva.config.Address;
+import org.nareva.config.CertifiedRoster;
 import org.nareva.config.EnrolmentRequest;
 import org.nareva.config.FederationDirectory;
 import org.nareva.config.FederationFile;
 import org.nareva.config.FreePorts;
+import org.nareva.config.Identity;
 import org.nareva.config.Member;
+import org.nareva.config.NodeConfig;
 import org.nareva.config.NodeDirectory;
 import org.nareva.config.Provisioner;
 import org.nareva.config.Role;
 import org.nareva.config.RootKey;
+import org.nareva.config.Roster;
 import org.nareva.config.RosterDraft;
 import org.nareva.config.Schedule;
 import org.nareva.config.Settings;
 import org.nareva.monitoring.CertificateWarnings;
 import org.nareva.monitoring.PrometheusMonitor;
 import org.nareva.privacy.Budget;
+import org.nareva.protocol.v1.RosterCertificate;
+import org.nareva.storage.DurableFiles;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -129,7 +136,7 @@ class MonitoringTest {
       Address holder = startProcess(List.of(federation.loadNode(id).getSelf()));
       waitForBody(holder, "/readyz", "^ready");
 
-      renewAndInstall(id, Instant.EPOCH.plusSeconds(1));
+      sendRoster(id, renewKeys(id, Instant.EPOCH.plusSeconds(1)));
       String message = "the certificate of keyholder-0 expired at 1970-01-01T00:00:01Z";
       waitForBody(holder, "/readyz", "^not ready: .*" + message);
       assertThat(fetch(holder, "/readyz").statusCode()).isEqualTo(503);
@@ -139,7 +146,7 @@ class MonitoringTest {
               "nareva_certificate_expiry_timestamp_seconds\\{.*member=\"keyholder-0\".*} 1.0\n");
       waitForText(() -> Files.readString(directory.resolve(id + ".log")), "ERROR.*" + message);
 
-      renewAndInstall(id, Instant.now().plus(Duration.ofDays(29)));
+      sendRoster(id, renewKeys(id, Instant.now().plus(Duration.ofDays(29))));
       waitForBody(holder, "/readyz", "^ready");
       waitForBody(holder, "/metrics", "member=\"keyholder-0\".*} [\\d.]+E9");
       waitForText(
@@ -153,7 +160,7 @@ class MonitoringTest {
   @Test
   void peerWarnsDailyFrom30DaysBeforeAnExpiryAndAgainAtIt() throws IOException {
     Instant expiry = Instant.parse("2030-01-31T00:00:00Z");
-    renewAndInstall("keyholder-0", expiry);
+    var _ = renewKeys("keyholder-0", expiry);
     var warnings = new CertificateWarnings(federation.loadNode("national-0"));
     Instant start = expiry.minus(Duration.ofDays(30)).plusSeconds(1);
 
@@ -172,7 +179,9 @@ class MonitoringTest {
   }
 
   /** Passes the request as unexpired, so that the test need not wait for {@code expiry}. */
-  private void renewAndInstall(String id, Instant expiry) throws IOException {
+  /** Returns the national replica, with the certified roster that lists the new keys. */
+  private NodeConfig renewKeys(String id, Instant expiry) throws IOException {
+    NodeConfig national = federation.loadNode("national-0");
     Path node = federation.getNodeFile(id);
     EnrolmentRequest request = EnrolmentRequest.read(NodeDirectory.open(node).renewKeys(expiry));
     var draft =
@@ -181,7 +190,25 @@ class MonitoringTest {
         new EnrolmentRequest(request.member(), request.rootPublicKey(), Instant.MAX, ""));
     Path file = directory.resolve("roster-" + expiry.getEpochSecond());
     draft.signRoster(file);
-    assertThat(CommandResult.runCommand("enrol", "install", node, file).status()).isZero();
+    Files.copy(file, federation.getRosterFile(), StandardCopyOption.REPLACE_EXISTING);
+    Roster roster = national.readRoster(file);
+    var certificate = RosterCertificate.newBuilder();
+    for (Member holder : roster.getKeyHolders()) {
+      if (!holder.id().equals(id)) {
+        Identity identity = federation.loadNode(holder.id()).getIdentity();
+        certificate.putSignatures(holder.id(), CertifiedRoster.signVote(roster, identity));
+      }
+    }
+    national
+        .getRosters()
+        .activateRoster(new CertifiedRoster(roster, certificate.build()), DurableFiles::write);
+    return national;
+  }
+
+  private static void sendRoster(String id, NodeConfig national) {
+    var _ =
+        new RosterExchange(national, TIMEOUT)
+            .exchangeWithServer(national.getRoster().findMember(id).orElseThrow());
   }
 
   @Test
