@@ -31,7 +31,7 @@ No work on speed, on the loss of a region or on large models has begun. All test
    - `RosterActivationTest` has fewer scenarios than the three classes that it replaced. No deleted class was compared with its successor by somebody else.
    - Two tests of the witness quorum in `NationalPolicyTest` and `EarlySpecTest`, and `KeyHolderProcessTest`, were deleted with their mechanisms. `MonitoringTest` now sends a certified roster.
    - `SnapshotWatcherTest` is smaller than the file monitor's tests, and `PatientRowsTest` no longer generates line breaks in cells.
-   - `MajorityRestartTest` now isolates the leader before it reconnects the lagging replica. In the other order the entry could be replicated, and the test hung.
+   - `MajorityRestartTest` now reconnects the lagging replica only to its peer. It had briefly reached the leader too, so the entry could be replicated, and the test hung.
 4. Give each known issue whose test is "None" an expected failure, where one is possible. The same for three limits of the checkpoint: a request for a far later round, a read-only `first-start`, and 5 stolen keys of an old roster.
 5. Shrink `aggregator`. Split `Settings`, `LocalReplica` and `GroupState`, remove `config`'s dependency on `model`, and move the ledger's and the roster's old formats into `migration`. The regression cases have several copies of one harness.
 6. A leader with a slow uplink stays the leader. It needs a trial of bandwidth; timing a ping would pass only the unit test.

@@ -128,9 +128,9 @@ class MajorityRestartTest {
               });
       isSent.await();
       rolledBack.rollBackDisk();
-      // In the other order, the leader could still replicate the entry.
+      // The leader must never reach the lagging replica, or it would replicate the entry.
       leader.setIsolated(true);
-      lagging.setIsolated(false);
+      TestCluster.setCut(lagging, rolledBack, false);
       rolledBack.start();
       cluster.awaitLeader(leader).propose("later").get();
 
