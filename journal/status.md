@@ -3,12 +3,14 @@
 Format 5 (0.5.0) is in progress. The heap corruption is removed, the layout is in place, and each of the bug groups 1 to 6 has its new mechanism.
 No work on speed, on the loss of a region or on large models has begun. All testers and authors were models.
 
+The full CI passed in 12.5 minutes on a fresh clone. On that commit, `demo`, `tenth.json` and the history scenarios `mixed` (150 s, 12 faults) and `restores` (100 s, 13 faults, one roster published) passed too.
+
 ## Figures that miss their targets
 
 | Figure | Target | Measured |
 | --- | --- | --- |
 | Main sources of `aggregator` | Under 20,100 lines; aim 16,000 | 20,681. The witness quorums and probation are deleted, but grants, watermarks and certificates added more. |
-| `tenth.json`, a round | 8 s | 8.5 to 10.9 s, at a load of 45 to 96 |
+| `tenth.json`, a round | 8 s | 8.5 s for the first, then 7.5 to 7.6 s, in one run on a quiet machine. 0.4.3 took 32 s. |
 | Payment after three key holders are cut off | Under 2 s | Up to 4 s, from reading the code |
 | Wasted releases in a row | 2 | More, for a cause that one trial upload does not reproduce |
 | Patient unit, a nearly separable table | Slope 0.8 to 1.25 | 1.50 |
@@ -20,7 +22,7 @@ No work on speed, on the loss of a region or on large models has begun. All test
 
 ## Do next
 
-1. Run all of `testing/regression/cases.txt`, and the history scenarios `mixed`, `restores`, `doubt`, `cap`, `quorum` and `outages`, with roster publications. The rosters, the spend at the key holders and the import
+1. Run all of `testing/regression/cases.txt`, and the history scenarios at their full length, above all `doubt`, `cap`, `quorum` and `outages`. The rosters, the spend at the key holders and the import
    were merged last. The cases under `records/`, `clients/` and `site/` are not adapted to the import. Scenarios that expect a doubt after the loss of both tiers need adapting, since sites now recover the exact total.
 2. Have a new tester try the rosters, the spend at the key holders and the hospital unit's slope search on the real programs. Only the checkpoint, grants and restarts [have had one](review-checkpoint-and-grants.md) under faults.
    A tester tried the import's files and read step 1 of the proof, but not its rounding bounds. Three of its findings are fixed and four are known issues; the messages for LZ4, Brotli and a damaged gzip trailer name no cause.
@@ -39,7 +41,7 @@ No work on speed, on the loss of a region or on large models has begun. All test
 
 ## Not run
 
-- No cluster of machines, no `main.json`, and no comparison with 0.4.3's speed. `docs/performance.md` still has that release's figures.
+- No cluster of machines, no `main.json`, and no comparison with 0.4.3's speed.
 - The test suite on 2 cores, and `bin/stress` after the redesigns.
 - The start of 1,400 sites, each of which now asks 5 key holders for its spend.
 - The refusal of a ledger on a real network file system, and the Python reader against a certificate that Java made.
