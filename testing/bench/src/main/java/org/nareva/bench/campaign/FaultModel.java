@@ -59,6 +59,7 @@ record FaultModel(Attendance attendance, int refusedRound) {
   private boolean isTolerated(Fault fault, List<Fault> faults) {
     return switch (fault.target()) {
       case Target.KeyHolder _ -> true;
+      case Target.Sites _ -> false;
       case Target.Site site ->
           isSiteFaultTolerated(
               fault, faults.stream().filter(other -> other.target().equals(site)).toList());

@@ -2,30 +2,27 @@ package org.nareva.bench.checker;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import java.util.ArrayList;
+import com.google.common.collect.Sets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.nareva.bench.history.HistoryEntry;
 import org.nareva.bench.history.HistoryEvent.FaultEnded;
 import org.nareva.bench.history.HistoryEvent.FaultStarted;
-import org.nareva.bench.history.HistoryEvent.LinksChanged;
 
 /** Replays the runner's faults. A node under a partial fault is neither healthy nor down. */
 final class Availability {
-  private static final Set<String> RESTARTS = Set.of("kill", "wipe", "rollback", "restore");
-  private static final int KEY_HOLDER_COUNT = 7;
+  private static final Set<String> TOTAL_FAULTS =
+      Sets.union(Faults.DISK_LOSSES, Set.of("kill", "pause", "isolate"));
   private static final int MAX_FAULTY_KEY_HOLDERS = 2;
 
-  /** A restarted replica has passed the start-up fence once its group was healthy for this long. */
+  /** A replica that lost its disk has caught up once its group was healthy for this long. */
   private static final long FENCE_MILLIS = 30_000;
 
   private final HistoryIndex history;
   private final ListMultimap<String, String> actionsByNode = ArrayListMultimap.create();
   private final Set<String> fencedNodes = new HashSet<>();
-  private final List<LinksChanged> cuts = new ArrayList<>();
   private final Set<String> ignoredActions;
   private long changedAtMillis;
 
@@ -47,18 +44,12 @@ final class Availability {
     if (entry.event() instanceof FaultStarted start && !ignoredActions.contains(start.action())) {
       liftFences(entry.timeMillis());
       start.nodes().forEach(node -> actionsByNode.put(node, start.action()));
-      if (RESTARTS.contains(start.action())) {
+      if (Faults.DISK_LOSSES.contains(start.action())) {
         fencedNodes.addAll(start.nodes());
       }
     } else if (entry.event() instanceof FaultEnded end && !ignoredActions.contains(end.action())) {
       liftFences(entry.timeMillis());
       end.nodes().forEach(node -> actionsByNode.remove(node, end.action()));
-    } else if (entry.event() instanceof LinksChanged change) {
-      if (change.cut()) {
-        cuts.add(change);
-      } else {
-        cuts.remove(new LinksChanged(change.nodes(), change.peers(), true));
-      }
     }
   }
 
@@ -84,8 +75,20 @@ final class Availability {
         .toList();
   }
 
-  List<String> listHealthyRegions() {
-    return history.getRegions().stream().filter(this::isHealthy).toList();
+  /** Returns the regions whose own group is healthy, or that a standby must adopt. */
+  List<String> listServedRegions() {
+    return history.getRegions().stream().filter(id -> isHealthy(id) || isAdoptable(id)).toList();
+  }
+
+  /** Returns whether the region's group has certainly no majority, and a standby is healthy. */
+  boolean isAdoptable(String region) {
+    List<String> replicas = history.getReplicas(region);
+    long downCount =
+        replicas.stream()
+            .filter(node -> actionsByNode.get(node).stream().anyMatch(TOTAL_FAULTS::contains))
+            .count();
+    return 2 * downCount >= replicas.size()
+        && history.getStandbys(region).stream().anyMatch(this::isHealthy);
   }
 
   long countFaultySites(String region) {
@@ -95,53 +98,8 @@ final class Availability {
   /** Returns whether the servers meet the conditions of P8. */
   boolean hasHealthyServers() {
     return isHealthy(HistoryIndex.NATIONAL_GROUP)
-        && !listHealthyRegions().isEmpty()
+        && !listServedRegions().isEmpty()
         && streamFaultyKeyHolders().count() <= MAX_FAULTY_KEY_HOLDERS;
-  }
-
-  /** Returns whether too few key holders or regions are reachable to unmask and store a version. */
-  boolean preventsVersions() {
-    long downRegionCount =
-        history.getRegions().stream()
-            .map(history::getReplicas)
-            .filter(this::isRegionUnreachable)
-            .count();
-    long downKeyHolderCount =
-        IntStream.range(0, KEY_HOLDER_COUNT)
-            .filter(index -> isUnreachable("keyholder-" + index))
-            .count();
-    return downRegionCount == history.getRegions().size()
-        || downKeyHolderCount > MAX_FAULTY_KEY_HOLDERS;
-  }
-
-  private boolean isRegionUnreachable(List<String> replicas) {
-    long downCount = replicas.stream().filter(node -> isDown(node) || isIsolated(node)).count();
-    return 2 * downCount >= replicas.size() || replicas.stream().allMatch(this::isUnreachable);
-  }
-
-  /** Returns whether {@code node} is down, or cut from every national replica that runs. */
-  private boolean isUnreachable(String node) {
-    List<String> running =
-        history.getReplicas(HistoryIndex.NATIONAL_GROUP).stream()
-            .filter(id -> !isDown(id))
-            .toList();
-    return isDown(node)
-        || (!running.isEmpty()
-            && running.stream().allMatch(id -> isCut(node, id) || isCut(id, node)));
-  }
-
-  private boolean isCut(String node, String peer) {
-    return cuts.stream().anyMatch(cut -> cut.nodes().contains(node) && cut.peers().contains(peer));
-  }
-
-  /** An "isolate" without a cut is also recorded for a host that only the runner lost. */
-  private boolean isIsolated(String node) {
-    return actionsByNode.containsEntry(node, "isolate") && isUnreachable(node);
-  }
-
-  private boolean isDown(String node) {
-    return actionsByNode.get(node).stream()
-        .anyMatch(action -> RESTARTS.contains(action) || action.equals("pause"));
   }
 
   private Stream<String> streamFaultyKeyHolders() {

@@ -4,27 +4,20 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.nareva.bench.history.HistoryEntry;
 import org.nareva.bench.history.HistoryEvent.HeaderInfo;
 import org.nareva.bench.history.HistoryEvent.PaymentObserved;
 import org.nareva.bench.history.HistoryEvent.ReceiptReceived;
 import org.nareva.bench.history.HistoryEvent.ReleaseDrawn;
 import org.nareva.bench.history.HistoryEvent.SpecInfo;
-import org.nareva.bench.history.HistoryEvent.SpecIssued;
 
-/** P9: a site pays only for releases that it drew, and only while they can count. */
+/** P9: a site pays only for releases that it drew, under a fresh grant, and not often in vain. */
 record ChargeCheck(HistoryIndex history, Findings findings) {
-  private static final long DETECTION_MILLIS = 30_000;
-
-  /** The observer sees a payment only after the ledger's commit, which may be slow or paused. */
-  private static final long MAX_GRANT_AGE_MILLIS = 30_000;
-
+  private static final long MAX_GRANT_AGE_MILLIS = 2000;
   private static final int MAX_WASTED_COUNT = 2;
   private static final double COST_TOLERANCE = 1.01;
 
   void run() {
     checkTotals();
-    checkSpecs();
     checkPayments();
   }
 
@@ -41,7 +34,7 @@ record ChargeCheck(HistoryIndex history, Findings findings) {
       }
       List<PaymentObserved> payments = contribution.getEvents(PaymentObserved.class);
       for (PaymentObserved payment : payments) {
-        if (payment.grantAgeMillis() < 0 || payment.grantAgeMillis() > MAX_GRANT_AGE_MILLIS) {
+        if (payment.grantAgeMillis() < 0 || payment.grantAgeMillis() >= MAX_GRANT_AGE_MILLIS) {
           findings.add(
               Rule.UNGRANTED_RELEASE,
               "%s paid with grantAgeMillis=%d",
@@ -111,30 +104,5 @@ record ChargeCheck(HistoryIndex history, Findings findings) {
     return spec == null || contribution.getEvents(ReleaseDrawn.class).isEmpty()
         ? 0
         : COST_TOLERANCE * PrivacyFormulas.computeCost(spec);
-  }
-
-  private void checkSpecs() {
-    var availability = new Availability(history);
-    Map<Long, Long> failureMillisByRound = new HashMap<>();
-    long failureStartMillis = 0;
-    for (HistoryEntry entry : history.getRunnerEntries()) {
-      if (!availability.preventsVersions()) {
-        failureStartMillis = entry.timeMillis();
-      }
-      availability.applyEntry(entry);
-      if (entry.event() instanceof SpecIssued(long round)) {
-        failureMillisByRound.putIfAbsent(round, entry.timeMillis() - failureStartMillis);
-      }
-    }
-    for (Contribution contribution : history.getContributions()) {
-      long failureMillis = failureMillisByRound.getOrDefault(contribution.getRound(), 0L);
-      if (failureMillis >= DETECTION_MILLIS && !contribution.getHeaders().isEmpty()) {
-        findings.add(
-            Rule.FUTILE_RELEASE,
-            "%s paid under a spec issued %d ms into an outage of the key holders or the regions",
-            contribution,
-            failureMillis);
-      }
-    }
   }
 }

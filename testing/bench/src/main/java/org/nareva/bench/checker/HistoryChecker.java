@@ -23,6 +23,7 @@ public final class HistoryChecker {
     new ConfinementCheck(index, findings).run();
     new ProgressCheck(index, findings).run();
     new ChargeCheck(index, findings).run();
+    new FutilityCheck(index, findings).run();
     for (ObserverFailed failure : index.getEvents(ObserverFailed.class)) {
       findings.add(Rule.INCOMPLETE_HISTORY, "%s: %s", failure.observer(), failure.cause());
     }

@@ -3,6 +3,8 @@ package org.nareva.bench.checker;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -36,9 +38,11 @@ final class HistoryIndex {
 
   private final List<HistoryEntry> entries;
   private final Map<String, SiteStarted> sites = new HashMap<>();
+  private final SetMultimap<String, String> sitesByRegion = HashMultimap.create();
   private final Map<String, SpecInfo> specsByHash = new HashMap<>();
   private final Map<Long, SpecInfo> specsByRound = new HashMap<>();
   private final Map<String, List<String>> replicasByGroup = new HashMap<>();
+  private final Map<String, List<String>> standbysByRegion = new HashMap<>();
   private final Map<Long, VersionAudited> versions = new TreeMap<>();
   private final Map<SiteRound, Contribution> contributions = new LinkedHashMap<>();
   private final List<HistoryEvent.HistoryLost> losses = new ArrayList<>();
@@ -109,6 +113,14 @@ final class HistoryIndex {
     return replicasByGroup.getOrDefault(group, List.of());
   }
 
+  List<String> getStandbys(String region) {
+    return standbysByRegion.getOrDefault(region, List.of());
+  }
+
+  Set<String> getSites(String region) {
+    return sitesByRegion.get(region);
+  }
+
   @Nullable SpecInfo findSpec(String hash) {
     return specsByHash.get(hash);
   }
@@ -133,9 +145,13 @@ final class HistoryIndex {
 
   private void indexEvent(HistoryEvent event) {
     switch (event) {
-      case SiteStarted start -> sites.put(start.site(), start);
+      case SiteStarted start -> {
+        sites.put(start.site(), start);
+        sitesByRegion.put(start.region(), start.site());
+      }
       case HistoryEvent.HistoryLost loss -> losses.add(loss);
       case Topology topology -> replicasByGroup.putAll(topology.replicasByGroup());
+      case HistoryEvent.StandbysListed list -> standbysByRegion.putAll(list.standbysByRegion());
       case VersionAudited version -> versions.putIfAbsent(version.version(), version);
       case SpecReceived(SpecInfo spec) -> {
         specsByHash.put(spec.hash(), spec);

@@ -1,15 +1,19 @@
 package org.nareva.bench.checker;
 
+import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.nareva.bench.history.HistoryEvent.ApprovalRequested;
 import org.nareva.bench.history.HistoryEvent.HeaderInfo;
 import org.nareva.bench.history.HistoryEvent.ShareSumSent;
 import org.nareva.bench.history.HistoryEvent.SpecInfo;
 import org.nareva.bench.history.HistoryEvent.SpecReceived;
 import org.nareva.bench.history.HistoryEvent.SummaryOffered;
+import org.nareva.bench.history.HistoryEvent.SummaryReserved;
 import org.nareva.bench.history.HistoryEvent.VersionAudited;
 
 /** P3: a round has one spec and one manifest, and no sum covers fewer than 8 sites. */
@@ -18,6 +22,7 @@ record ManifestCheck(HistoryIndex history, Findings findings) {
 
   void run() {
     checkSpecs();
+    checkSummaries();
     checkManifests();
     for (SummaryOffered summary : history.getEvents(SummaryOffered.class)) {
       String subject = "a summary of round " + summary.round() + " received by " + summary.node();
@@ -41,6 +46,26 @@ record ManifestCheck(HistoryIndex history, Findings findings) {
     for (SpecReceived event : history.getEvents(SpecReceived.class)) {
       SpecInfo spec = event.spec();
       checkUnique(Rule.SECOND_SPEC, hashes, spec.round(), spec.hash());
+    }
+  }
+
+  /** Two sums of one region that differ by a few sites would expose the sum of those few. */
+  private void checkSummaries() {
+    Map<List<Object>, Set<String>> sitesByRoundAndRegion = new HashMap<>();
+    for (SummaryReserved summary : history.getEvents(SummaryReserved.class)) {
+      Set<String> sites = Set.copyOf(summary.sites());
+      for (String region : sites.stream().map(history::getRegion).distinct().toList()) {
+        Set<String> firstSites =
+            sitesByRoundAndRegion.computeIfAbsent(List.of(summary.round(), region), _ -> sites);
+        if (!firstSites.equals(sites)) {
+          findings.add(
+              Rule.SECOND_SUMMARY,
+              "%s has two summaries in round %d, which differ by %s",
+              region,
+              summary.round(),
+              new TreeSet<>(Sets.symmetricDifference(firstSites, sites)));
+        }
+      }
     }
   }
 

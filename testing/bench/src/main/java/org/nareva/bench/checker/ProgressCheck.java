@@ -3,11 +3,9 @@ package org.nareva.bench.checker;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.nareva.bench.history.HistoryEntry;
 import org.nareva.bench.history.HistoryEvent.LatestRead;
 import org.nareva.bench.history.HistoryEvent.RoundEnded;
-import org.nareva.bench.history.HistoryEvent.SiteStarted;
 import org.nareva.bench.history.HistoryEvent.TrainingStarted;
 import org.nareva.bench.history.HistoryEvent.TrainingStopped;
 
@@ -22,7 +20,6 @@ final class ProgressCheck {
   private final Findings findings;
   private final Availability availability;
   private final Availability availabilityIgnoringSlowness;
-  private final Map<String, Long> siteCounts;
   private final Map<Rule, Long> waitStartMillis = new EnumMap<>(Rule.class);
   private long previousMillis;
   private long endedRound;
@@ -35,10 +32,6 @@ final class ProgressCheck {
     this.findings = findings;
     availability = new Availability(history);
     availabilityIgnoringSlowness = Availability.createIgnoringSlowness(history);
-    siteCounts =
-        history.getEvents(SiteStarted.class).stream()
-            .distinct()
-            .collect(Collectors.groupingBy(SiteStarted::region, Collectors.counting()));
   }
 
   void run() {
@@ -122,12 +115,12 @@ final class ProgressCheck {
     }
     long willingCount = 0;
     long siteCount = 0;
-    for (String region : members.listHealthyRegions()) {
+    for (String region : members.listServedRegions()) {
       long count =
           plan.willingSites().get((int) endedRound).getOrDefault(region, 0)
               - members.countFaultySites(region);
       willingCount += count < HistoryIndex.MIN_SITES_IN_SUM ? 0 : count;
-      siteCount += siteCounts.getOrDefault(region, 0L);
+      siteCount += history.getSites(region).size();
     }
     return willingCount > 0
         && willingCount >= Math.max(plan.minSites(), plan.floorFraction() * siteCount);

@@ -5,11 +5,13 @@ import com.google.common.collect.SetMultimap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.nareva.bench.history.HistoryEntry;
 import org.nareva.bench.history.HistoryEvent.FaultEnded;
 import org.nareva.bench.history.HistoryEvent.FaultStarted;
 import org.nareva.bench.history.HistoryEvent.ReceiptReported;
 import org.nareva.bench.history.HistoryEvent.RoundEnded;
+import org.nareva.bench.history.HistoryEvent.SiteSilenced;
 import org.nareva.bench.history.HistoryEvent.SpecIssued;
 import org.nareva.bench.history.HistoryEvent.TrainingStarted;
 
@@ -22,19 +24,22 @@ final class VoidReceipts {
   private static final long REPORT_DELAY_MILLIS = 2000;
 
   private final HistoryIndex history;
+  private final Set<SiteSilenced> silencedSites;
   private final SetMultimap<Long, String> unreachableRegions = HashMultimap.create();
   private final SetMultimap<Long, String> restoredReplicas = HashMultimap.create();
   private final SetMultimap<Long, String> sitesAfterRestore = HashMultimap.create();
 
   VoidReceipts(HistoryIndex history) {
     this.history = history;
+    silencedSites = Set.copyOf(history.getEvents(SiteSilenced.class));
     List<HistoryEntry> entries = history.getRunnerEntries();
     indexOutages(entries);
     indexRestores(entries);
   }
 
   /**
-   * Returns whether the region, or the national group, lacked a quorum as the grace period ended.
+   * Returns whether, as the grace period ended, the national group lacked a quorum, or the region
+   * did and no standby could get every payload.
    */
   boolean wasUnreachable(String region, long round) {
     return unreachableRegions.containsEntry(round, region);
@@ -57,8 +62,9 @@ final class VoidReceipts {
     for (HistoryEntry entry : entries) {
       if (entry.timeMillis() >= earliestOpeningMillis + toleratedMillis) {
         for (String region : history.getRegions()) {
-          if (!availability.isHealthy(region)
-              || !availability.isHealthy(HistoryIndex.NATIONAL_GROUP)) {
+          if (!availability.isHealthy(HistoryIndex.NATIONAL_GROUP)
+              || !(availability.isHealthy(region)
+                  || (availability.isAdoptable(region) && !hasOfflineSite(region, round)))) {
             unreachableRegions.put(round, region);
           }
         }
@@ -88,6 +94,15 @@ final class VoidReceipts {
         default -> {}
       }
     }
+  }
+
+  /** A standby gets a payload only from its site while the group that accepted it is down. */
+  private boolean hasOfflineSite(String region, long round) {
+    return history.getSites(region).stream()
+        .anyMatch(
+            site ->
+                silencedSites.contains(new SiteSilenced(site, round))
+                    || history.getFaults().hasOutage(site, round, round));
   }
 
   private void indexRestores(List<HistoryEntry> entries) {

@@ -68,7 +68,7 @@ public final class Cluster implements NodeDisks, AutoCloseable {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<Address, HostClient> hostClients = new LinkedHashMap<>();
   private final Map<Address, HostSession> sessions = new ConcurrentHashMap<>();
-  private final Map<String, Address> hostsByProcess = new HashMap<>();
+  private final Map<String, Address> hostsByNode = new HashMap<>();
   private final Provisioning provisioning;
   private final NodeConfig operator;
   private final Map<String, GroupClient> clients = new ConcurrentHashMap<>();
@@ -85,7 +85,7 @@ public final class Cluster implements NodeDisks, AutoCloseable {
     UUID runId = UUID.randomUUID();
     placement.forEach(
         (plan, host) -> {
-          hostsByProcess.put(plan.name(), host);
+          plan.nodeIds().forEach(nodeId -> hostsByNode.put(nodeId, host));
           hostClients.putIfAbsent(host, new HostClient(http, host, setup.token(), runId));
         });
     provisioning =
@@ -183,13 +183,20 @@ public final class Cluster implements NodeDisks, AutoCloseable {
     return statuses;
   }
 
-  /** Starts or undoes {@code fault}, and returns once that has taken effect. */
-  public void setFault(NodeFault fault, boolean active) throws IOException, InterruptedException {
-    // A link is cut on the host that dials it.
-    Collection<HostSession> hosts =
-        fault.action().affectsLinks() ? sessions.values() : List.of(getSession(fault.nodeId()));
-    hosts.forEach(host -> host.getState().setFault(fault, active));
-    Parallel.mapAll(hosts, host -> (hosts.size() == 1 || host.isReachable()) && host.pushState());
+  /** Starts or undoes {@code faults} at once, and returns once that has taken effect. */
+  public void setFaults(List<NodeFault> faults, boolean active)
+      throws IOException, InterruptedException {
+    Map<HostSession, List<NodeFault>> faultsByHost = new HashMap<>();
+    for (NodeFault fault : faults) {
+      // A link is cut on the host that dials it.
+      Collection<HostSession> hosts =
+          fault.action().affectsLinks() ? sessions.values() : List.of(getSession(fault.nodeId()));
+      hosts.forEach(host -> faultsByHost.computeIfAbsent(host, _ -> new ArrayList<>()).add(fault));
+    }
+    faultsByHost.forEach((host, hostFaults) -> host.getState().setFaults(hostFaults, active));
+    Parallel.mapAll(
+        faultsByHost.keySet(),
+        host -> (faultsByHost.size() == 1 || host.isReachable()) && host.pushState());
   }
 
   /** Sends {@code request} to the host of a node that has its own process. */
@@ -286,8 +293,8 @@ public final class Cluster implements NodeDisks, AutoCloseable {
         session -> session.call(request, replyType));
   }
 
-  private HostSession getSession(String processName) {
-    Address host = Objects.requireNonNull(hostsByProcess.get(processName), processName);
+  private HostSession getSession(String nodeId) {
+    Address host = Objects.requireNonNull(hostsByNode.get(nodeId), nodeId);
     return Objects.requireNonNull(sessions.get(host));
   }
 

@@ -14,11 +14,11 @@ final class DesiredState {
   private long version;
   private long endedRound;
 
-  synchronized void setFault(NodeFault fault, boolean active) {
+  synchronized void setFaults(List<NodeFault> changedFaults, boolean active) {
     if (active) {
-      faults.add(fault);
+      faults.addAll(changedFaults);
     } else {
-      faults.remove(fault);
+      changedFaults.forEach(faults::remove);
     }
     version++;
   }

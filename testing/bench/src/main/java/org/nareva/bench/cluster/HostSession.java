@@ -119,10 +119,11 @@ final class HostSession {
 
   /** Kills every process and copies the rest of the history. */
   boolean stopProcesses() throws IOException, InterruptedException {
-    processes
-        .keySet()
-        .forEach(
-            name -> state.setFault(new NodeFault(Fault.Action.KILL, name, List.of(), "", 0), true));
+    state.setFaults(
+        listNodeIds().stream()
+            .map(nodeId -> new NodeFault(Fault.Action.KILL, nodeId, List.of(), "", 0))
+            .toList(),
+        true);
     try {
       client.callWithRetries(state.createRequest(), Boolean.class, CALL_TIMEOUT, STATE_TIMEOUT);
       while (history.copyChunks()) {

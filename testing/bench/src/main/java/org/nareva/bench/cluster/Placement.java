@@ -53,21 +53,29 @@ public record Placement(
     }
     placeRegions(workload, hosts);
     Set<Target> targets = workload.faults().stream().map(Fault::target).collect(Collectors.toSet());
+    List<Target> fleetTargets = targets.stream().filter(Target.Sites.class::isInstance).toList();
     List<List<SiteIndex>> shares = splitEvenly(workload.listSites(), siteHosts.size());
     int fleetCount = 0;
     for (int index = 0; index < shares.size(); index++) {
       Address host = siteHosts.get(index);
-      List<String> sharedIds = new ArrayList<>();
+      // A fault kills or pauses a whole process, so only sites with the same faults share one.
+      Map<List<Target>, List<String>> idsByTargets = new LinkedHashMap<>();
       for (SiteIndex site : shares.get(index)) {
         if (siteProcesses || targets.contains(new Target.Site(site))) {
           hosts.put(
               ProcessPlan.createSingle(site.formatId(), Role.SITE, site.formatRegionId()), host);
         } else {
-          sharedIds.add(site.formatId());
+          List<Target> siteTargets =
+              fleetTargets.stream()
+                  .filter(target -> target.mayInclude(Role.SITE, "", site.formatId()))
+                  .toList();
+          idsByTargets.computeIfAbsent(siteTargets, _ -> new ArrayList<>()).add(site.formatId());
         }
       }
-      for (var ids : splitEvenly(sharedIds, Math.ceilDiv(sharedIds.size(), MAX_FLEET_SIZE))) {
-        hosts.put(new ProcessPlan("fleet-" + fleetCount++, Role.SITE, "", ids), host);
+      for (List<String> sharedIds : idsByTargets.values()) {
+        for (var ids : splitEvenly(sharedIds, Math.ceilDiv(sharedIds.size(), MAX_FLEET_SIZE))) {
+          hosts.put(new ProcessPlan("fleet-" + fleetCount++, Role.SITE, "", ids), host);
+        }
       }
     }
     return hosts;

@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.util.Optional;
 import java.util.function.Consumer;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -35,10 +36,18 @@ public final class ControlChannel {
 
   /** Passes each message to {@code handler} and returns once the peer has exited. */
   public <T extends Record> void receiveAll(Class<T> type, Consumer<T> handler) throws IOException {
+    for (Optional<T> message; (message = receive(type)).isPresent(); ) {
+      handler.accept(message.get());
+    }
+  }
+
+  /** Returns the next message, or empty once the peer has exited. */
+  public <T extends Record> Optional<T> receive(Class<T> type) throws IOException {
     for (String line; (line = reader.readLine()) != null; ) {
       if (line.startsWith(PREFIX) && line.endsWith("}")) {
-        handler.accept(JsonMapper.shared().readValue(line.substring(PREFIX.length()), type));
+        return Optional.of(JsonMapper.shared().readValue(line.substring(PREFIX.length()), type));
       }
     }
+    return Optional.empty();
   }
 }

@@ -29,9 +29,7 @@ final class FaultActions {
    * disk of the first of {@code nodeIds}.
    */
   void applyAction(Fault fault, List<String> nodeIds) throws IOException, InterruptedException {
-    for (String nodeId : nodeIds) {
-      setActive(fault, nodeId, true);
-    }
+    setActive(fault, nodeIds, true);
     for (String nodeId : nodeIds) {
       if (fault.action() == Fault.Action.WIPE
           || (fault.action() == Fault.Action.RESTORE && !nodeId.equals(nodeIds.getFirst()))) {
@@ -42,8 +40,8 @@ final class FaultActions {
     }
   }
 
-  void undoAction(Fault fault, String nodeId) throws IOException, InterruptedException {
-    setActive(fault, nodeId, false);
+  void undoAction(Fault fault, List<String> nodeIds) throws IOException, InterruptedException {
+    setActive(fault, nodeIds, false);
   }
 
   /**
@@ -67,11 +65,14 @@ final class FaultActions {
     cluster.callHost(nodeId, new HostRequest.TakeSnapshot(nodeId, rollback.round()), Boolean.class);
   }
 
-  private void setActive(Fault fault, String nodeId, boolean active)
+  private void setActive(Fault fault, List<String> nodeIds, boolean active)
       throws IOException, InterruptedException {
     Fault.Options options = fault.options();
     List<String> peerIds = resolver.listPeers(fault);
-    cluster.setFault(
-        new NodeFault(fault.action(), nodeId, peerIds, options.port(), options.amount()), active);
+    cluster.setFaults(
+        nodeIds.stream()
+            .map(id -> new NodeFault(fault.action(), id, peerIds, options.port(), options.amount()))
+            .toList(),
+        active);
   }
 }

@@ -18,7 +18,6 @@ import org.nareva.bench.history.HistoryEvent;
 import org.nareva.bench.history.Recorder;
 import org.nareva.bench.workload.Fault;
 import org.nareva.bench.workload.Target;
-import org.nareva.config.Member;
 import org.nareva.protocol.v1.ReplicaStatus;
 
 /** Starts and ends faults that are due, and records both in the history. Thread-safe. */
@@ -66,7 +65,8 @@ final class FaultExecutor {
       }
     }
     for (var entry : targets.entrySet()) {
-      startFault(entry.getKey(), entry.getValue());
+      entry.getKey().recordFiring(entry.getValue(), System.nanoTime());
+      startFault(entry.getKey(), 1);
     }
   }
 
@@ -76,9 +76,7 @@ final class FaultExecutor {
       return;
     }
     recordLinkChange(record, false);
-    for (String nodeId : record.getNodeIds()) {
-      actions.undoAction(record.getFault(), nodeId);
-    }
+    actions.undoAction(record.getFault(), record.getNodeIds());
     long round = context.openedRound().getAsLong();
     context
         .recorder()
@@ -106,12 +104,13 @@ final class FaultExecutor {
         : targetIds;
   }
 
-  private void startFault(FaultRecord record, List<String> nodeIds)
+  /** {@code occurrence} counts the fault's starts from 1. All of them act on the same nodes. */
+  private void startFault(FaultRecord record, int occurrence)
       throws IOException, InterruptedException {
     Fault fault = record.getFault();
+    List<String> nodeIds = record.getNodeIds();
     long round = context.openedRound().getAsLong();
     context.recorder().append(new HistoryEvent.FaultStarted(round, formatAction(record), nodeIds));
-    record.recordFiring(nodeIds, System.nanoTime());
     if (fault.action() != Fault.Action.CORRUPT) {
       actions.applyAction(fault, nodeIds);
       recordLinkChange(record, true);
@@ -133,25 +132,37 @@ final class FaultExecutor {
         .accept(
             "round %d: %s %s (%s)"
                 .formatted(
-                    fault.round(),
+                    round,
                     formatAction(record),
                     fault.target().format(),
-                    String.join(", ", nodeIds)));
+                    fault.target() instanceof Target.Sites
+                        ? nodeIds.size() + " sites"
+                        : String.join(", ", nodeIds)));
     Duration duration = fault.action() == Fault.Action.CORRUPT ? Duration.ZERO : fault.duration();
     if (duration != null) {
-      context.scheduler().schedule(duration, () -> endFault(record));
+      context.scheduler().schedule(duration, () -> endOccurrence(record, occurrence));
+    }
+  }
+
+  private void endOccurrence(FaultRecord record, int occurrence)
+      throws IOException, InterruptedException {
+    endFault(record);
+    Fault.Repetition repetition = record.getFault().repetition();
+    if (occurrence < repetition.count()) {
+      TaskScheduler.Task restart =
+          () -> {
+            record.recordRepetition();
+            startFault(record, occurrence + 1);
+          };
+      context.scheduler().schedule(repetition.interval(), restart);
     }
   }
 
   private void recordLinkChange(FaultRecord record, boolean cut) {
     Fault fault = record.getFault();
     List<String> peerIds;
-    if (fault.action() == Fault.Action.ISOLATE) {
-      peerIds =
-          context.cluster().getRoster().getMembers().stream()
-              .filter(member -> member.apiAddress() != null)
-              .map(Member::id)
-              .toList();
+    if (fault.action().stopsAllTraffic()) {
+      peerIds = List.of();
     } else if (fault.action() == Fault.Action.PARTITION && !fault.options().port().equals("raft")) {
       peerIds = resolver.listPeers(fault);
     } else {

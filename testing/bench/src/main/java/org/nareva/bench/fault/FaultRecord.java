@@ -72,6 +72,10 @@ public final class FaultRecord {
     firedNanos = OptionalLong.of(nanos);
   }
 
+  synchronized void recordRepetition() {
+    ended = false;
+  }
+
   synchronized void appendDetail(String text) {
     detail = detail.isEmpty() ? text : detail + "; " + text;
   }

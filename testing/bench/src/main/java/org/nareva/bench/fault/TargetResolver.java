@@ -47,6 +47,7 @@ final class TargetResolver {
     return switch (target) {
       case Target.KeyHolder holder -> List.of(holder.formatId());
       case Target.Site site -> List.of(site.index().formatId());
+      case Target.Sites sites -> List.copyOf(sites.ids());
       case Target.Replicas replicas -> cluster.listReplicaIds(replicas.getGroupId());
     };
   }

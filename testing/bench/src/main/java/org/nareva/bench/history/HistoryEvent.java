@@ -41,6 +41,9 @@ public sealed interface HistoryEvent {
   /** The replica ids of each region and of the group "national". */
   record Topology(Map<String, List<String>> replicasByGroup) implements HistoryEvent {}
 
+  /** The groups that may adopt each region, in the roster's order. */
+  record StandbysListed(Map<String, List<String>> standbysByRegion) implements HistoryEvent {}
+
   /**
    * The runner lets the first round open.
    *
@@ -70,7 +73,8 @@ public sealed interface HistoryEvent {
   record FaultEnded(long round, String action, List<String> nodes) implements HistoryEvent {}
 
   /**
-   * An injected fault cuts, or no longer cuts, the API ports of {@code nodes} from {@code peers}.
+   * An injected fault has cut the API ports of {@code nodes} from {@code peers}, or is about to
+   * heal them. With no {@code peers}, the nodes are dead, paused or cut from everybody.
    */
   record LinksChanged(List<String> nodes, List<String> peers, boolean cut)
       implements HistoryEvent {}
@@ -91,6 +95,9 @@ public sealed interface HistoryEvent {
   /** The site's training failed or overran. */
   record TrainingFailed(String site, long round) implements HistoryEvent {}
 
+  /** The site has its receipt, and drops out of the rest of the round. */
+  record SiteSilenced(String site, long round) implements HistoryEvent {}
+
   /** {@code prefix} holds the first values of the release. */
   record ReleaseDrawn(String site, long round, long fingerprint, List<Integer> prefix)
       implements SiteObservation {}
@@ -101,10 +108,13 @@ public sealed interface HistoryEvent {
   /**
    * What preceded a {@link HeaderRecorded} in the site's process.
    *
-   * @param grantAgeMillis the time since the round's last grant arrived, or -1 if none did
+   * @param paidAtMillis the ledger's time of the payment, which precedes the commit
+   * @param grantAgeMillis the time from the request of the round's last grant until the payment, or
+   *     -1 if there was no grant
    * @param followsTrial whether a trial upload has passed since the previous payment
    */
-  record PaymentObserved(String site, long round, long grantAgeMillis, boolean followsTrial)
+  record PaymentObserved(
+      String site, long round, long paidAtMillis, long grantAgeMillis, boolean followsTrial)
       implements SiteObservation {}
 
   /** A Reserve call left. {@code inLedger}: the ledger file held the header at that moment. */
@@ -131,6 +141,9 @@ public sealed interface HistoryEvent {
   /** A national replica received a region's offer. */
   record SummaryOffered(String node, String region, long round, List<HeaderInfo> headers)
       implements HistoryEvent {}
+
+  /** A national replica allowed the upload of a summary of {@code sites}. */
+  record SummaryReserved(String node, long round, List<String> sites) implements HistoryEvent {}
 
   /** A national replica sent a region a receipt. */
   record SummaryAccepted(String node, String region, long round) implements HistoryEvent {}

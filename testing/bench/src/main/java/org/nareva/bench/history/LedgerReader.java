@@ -6,20 +6,23 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Instant;
+import java.util.Optional;
 import org.nareva.protocol.v1.Signed;
 import org.sqlite.SQLiteConfig;
 
 /**
- * Reads a site's ledger, as described in {@code docs/reference/site.md}. Each read opens a
+ * Reads a site's ledger, as described in {@code docs/reference/ledger.md}. Each read opens a
  * read-only connection, so it sees committed transactions only and keeps no file descriptor.
  */
 record LedgerReader(Path dataDirectory) {
   private static final int BUSY_TIMEOUT_MILLIS = 10_000;
 
-  boolean contains(Signed header) throws SQLException {
+  /** Returns the {@code recorded_at} of the row with {@code header}, if there is one. */
+  Optional<Instant> findRecordingTime(Signed header) throws SQLException {
     Path file = dataDirectory.resolve("ledger.db");
     if (!Files.exists(file)) {
-      return false;
+      return Optional.empty();
     }
     var config = new SQLiteConfig();
     config.setReadOnly(true);
@@ -27,10 +30,10 @@ record LedgerReader(Path dataDirectory) {
     try (Connection connection = config.createConnection("jdbc:sqlite:" + file.toUri());
         PreparedStatement query =
             connection.prepareStatement(
-                "SELECT 1 FROM releases WHERE header = ? ORDER BY rowid DESC LIMIT 1")) {
+                "SELECT recorded_at FROM releases WHERE header = ? ORDER BY rowid DESC LIMIT 1")) {
       query.setBytes(1, header.toByteArray());
       try (ResultSet rows = query.executeQuery()) {
-        return rows.next();
+        return rows.next() ? Optional.of(Instant.parse(rows.getString(1))) : Optional.empty();
       }
     }
   }

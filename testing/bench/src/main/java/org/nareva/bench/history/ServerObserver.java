@@ -11,6 +11,7 @@ import io.grpc.ServerInterceptor;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -27,6 +28,7 @@ import org.nareva.bench.history.HistoryEvent.ShareSumSent;
 import org.nareva.bench.history.HistoryEvent.SpecInfo;
 import org.nareva.bench.history.HistoryEvent.SummaryAccepted;
 import org.nareva.bench.history.HistoryEvent.SummaryOffered;
+import org.nareva.bench.history.HistoryEvent.SummaryReserved;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
@@ -155,8 +157,17 @@ public final class ServerObserver implements ServerInterceptor {
 
     private void recordResponse(Object response) throws IOException {
       Object request = lastRequest;
-      if (response instanceof Reservation reservation && reservation.hasReceipt()) {
-        recordResponse(reservation.getReceipt());
+      if (response instanceof Reservation reservation) {
+        if (national && request instanceof Offer offer) {
+          List<String> sites =
+              Documents.parseHeaders(offer.getHeadersList()).stream()
+                  .map(HeaderInfo::site)
+                  .toList();
+          recorder.append(new SummaryReserved(node, offer.getRound(), sites));
+        }
+        if (reservation.hasReceipt()) {
+          recordResponse(reservation.getReceipt());
+        }
       } else if (national && response instanceof Receipt receipt) {
         recorder.append(new SummaryAccepted(node, receipt.getChildId(), receipt.getRound()));
       } else if (request instanceof UnmaskRequest unmask) {

@@ -13,9 +13,11 @@ import io.grpc.Status;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.Arrays;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nareva.bench.history.HistoryEvent.HeaderInfo;
@@ -60,7 +62,7 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   private final LedgerReader ledger;
   private ByteString lastSpec = ByteString.EMPTY;
   private long grantedRound;
-  private long grantedAtNanos;
+  private final NavigableSet<Long> grantRequestMillis = new TreeSet<>();
   private boolean hasPassedTrial;
   private @Nullable Signed lastOffered;
   private @Nullable Signed lastReserved;
@@ -130,16 +132,14 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
       recorder.append(new TrainingFailed(site, event.round()));
     } else if (event instanceof SiteEvent.Recorded(long round, Signed header)) {
       recorder.append(new HeaderRecorded(site, round, Documents.parseHeader(header)));
-      recordPayment(round);
+      recordPayment(round, findRecordingTime(header).orElseGet(Instant::now).toEpochMilli());
     }
   }
 
-  private synchronized void recordPayment(long round) {
-    long grantAgeMillis =
-        grantedRound == round
-            ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - grantedAtNanos)
-            : -1;
-    recorder.append(new PaymentObserved(site, round, grantAgeMillis, hasPassedTrial));
+  private synchronized void recordPayment(long round, long paidAtMillis) {
+    Long requestMillis = grantedRound == round ? grantRequestMillis.floor(paidAtMillis) : null;
+    long grantAgeMillis = requestMillis == null ? -1 : paidAtMillis - requestMillis;
+    recorder.append(new PaymentObserved(site, round, paidAtMillis, grantAgeMillis, hasPassedTrial));
     hasPassedTrial = false;
   }
 
@@ -179,13 +179,17 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
             header != null && isInLedger(header)));
   }
 
-  /** An unreadable ledger makes the history incomplete; it is no evidence against the site. */
   private boolean isInLedger(Signed header) {
+    return findRecordingTime(header).isPresent();
+  }
+
+  /** An unreadable ledger makes the history incomplete; it is no evidence against the site. */
+  private Optional<Instant> findRecordingTime(Signed header) {
     try {
-      return ledger.contains(header);
+      return ledger.findRecordingTime(header);
     } catch (SQLException e) {
       recorder.appendOnce(new ObserverFailed(site, e.toString()));
-      return true;
+      return Optional.of(Instant.now());
     }
   }
 
@@ -212,8 +216,11 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
         recordReceipt(reservation.getReceipt());
       }
     } else if (response instanceof Grant) {
+      if (grantedRound != call.round) {
+        grantRequestMillis.clear();
+      }
       grantedRound = call.round;
-      grantedAtNanos = System.nanoTime();
+      grantRequestMillis.add(call.startMillis);
     } else if (response instanceof TrialReply) {
       hasPassedTrial = true;
     } else if (response instanceof Receipt receipt) {
@@ -229,6 +236,7 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
 
   /** The fields are guarded by the observer's lock. */
   private final class ObservedCall<Q, R> extends SimpleForwardingClientCall<Q, R> {
+    private final long startMillis = System.currentTimeMillis();
     private @Nullable Signed header;
     private boolean uploading;
     private long round;

@@ -54,7 +54,7 @@ final class HostedRun implements AutoCloseable {
   private final boolean sitesRead;
   private final List<Target> slowDiskTargets;
   private final EventQueue events;
-  private final Network network;
+  private final ShardedNetwork network;
   private final PeerProber prober;
   private final LocalDisks disks;
   private final Map<String, ManagedProcess> processes = new LinkedHashMap<>();
@@ -73,7 +73,7 @@ final class HostedRun implements AutoCloseable {
             .map(Fault::target)
             .toList();
     events = new EventQueue(plan.epoch());
-    network = new Network(workload);
+    network = new ShardedNetwork(workload, directory);
     try {
       new Installer(directory, network).install(plan);
       FsyncAgent.writeJar(directory.getAgentJar());
@@ -164,10 +164,11 @@ final class HostedRun implements AutoCloseable {
     }
     network.setFaults(state.faults());
     for (ManagedProcess process : processes.values()) {
-      String name = process.getPlan().name();
+      // All sites of a process have the same faults.
+      String nodeId = process.getPlan().nodeIds().getFirst();
       process.announceRoundEnd(state.endedRound());
       List<NodeFault> faults =
-          state.faults().stream().filter(fault -> fault.nodeId().equals(name)).toList();
+          state.faults().stream().filter(fault -> fault.nodeId().equals(nodeId)).toList();
       process.setFsyncDelay(
           faults.stream()
               .filter(fault -> fault.action().delaysFsync())

@@ -8,18 +8,19 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import org.nareva.bench.cluster.FederationPlanner;
 import org.nareva.bench.control.ProcessPlan;
 import org.nareva.bench.control.ProcessUsage;
 import org.nareva.bench.workload.InvalidWorkloadException;
 import org.nareva.bench.workload.SiteIndex;
 import org.nareva.bench.workload.Workload;
 import org.nareva.config.Role;
+import org.nareva.privacy.Calibration;
 import org.nareva.site.SiteProcess;
 
 /** Refuses the part of a workload that this machine cannot hold, before any process starts. */
 final class ResourceCheck {
   private static final double JVM_BYTES = 200 << 20;
-  private static final double PAYLOAD_BYTES_PER_VALUE = 3.2;
   private static final double VERSION_BYTES_PER_VALUE = 3;
 
   /** Version 0, and the cached files of the newest versions. */
@@ -40,10 +41,25 @@ final class ResourceCheck {
             ProcessUsage.readSizeField(Path.of("/proc/meminfo"), "MemAvailable"));
     requireBytes("memory", memoryBytes, availableMemoryBytes);
 
-    double diskBytes =
-        workload.dimension()
-            * plans.stream().mapToDouble(plan -> estimateDiskBytesPerValue(plan, workload)).sum();
+    double diskBytes = estimateDiskBytes(workload, plans);
     requireBytes("disk in " + directory, diskBytes, Files.getFileStore(directory).getUsableSpace());
+  }
+
+  static double estimateDiskBytes(Workload workload, List<ProcessPlan> plans) {
+    int siteCount = Math.max(workload.getSiteCount(), Calibration.MIN_FLOOR);
+    int floor = Calibration.computeFloor(workload.minSites(), workload.floorFraction(), siteCount);
+    Calibration calibration;
+    try {
+      calibration =
+          FederationPlanner.createSettings(workload)
+              .computeCalibration(workload.dimension(), siteCount, Math.min(floor, siteCount));
+    } catch (IllegalArgumentException e) {
+      throw new InvalidWorkloadException(String.valueOf(e.getMessage()), e);
+    }
+    return workload.dimension()
+        * plans.stream()
+            .mapToDouble(plan -> estimateDiskBytesPerValue(plan, workload, calibration))
+            .sum();
   }
 
   /** Returns the bytes of live vectors at the process's peak. */
@@ -64,11 +80,14 @@ final class ResourceCheck {
     return vectorCount * Integer.BYTES * dimension + secretsSize;
   }
 
-  private static double estimateDiskBytesPerValue(ProcessPlan plan, Workload workload) {
+  private static double estimateDiskBytesPerValue(
+      ProcessPlan plan, Workload workload, Calibration calibration) {
+    double payloadBytesPerValue = calibration.uploadBits() / 8.0;
+    double summaryBytesPerValue = Math.log(calibration.modulus()) / Math.log(256);
     return switch (plan.role()) {
-      case SITE -> plan.nodeIds().size() * PAYLOAD_BYTES_PER_VALUE;
+      case SITE -> plan.nodeIds().size() * payloadBytesPerValue;
       case REGION ->
-          PAYLOAD_BYTES_PER_VALUE
+          payloadBytesPerValue
               * IntStream.range(0, workload.regions().size())
                   .filter(region -> SiteIndex.formatRegionId(region).equals(plan.groupId()))
                   .map(workload.regions()::get)
@@ -76,7 +95,7 @@ final class ResourceCheck {
       case NATIONAL ->
           MODEL_BYTES_PER_VALUE
               + workload.rounds() * VERSION_BYTES_PER_VALUE
-              + workload.regions().size() * PAYLOAD_BYTES_PER_VALUE;
+              + workload.regions().size() * summaryBytesPerValue;
       case KEY_HOLDER, OPERATOR -> 0;
     };
   }

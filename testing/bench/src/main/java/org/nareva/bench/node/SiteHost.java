@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nareva.bench.control.NodeEvent;
 import org.nareva.bench.control.NodeEvent.Kind;
+import org.nareva.bench.history.HistoryEvent;
 import org.nareva.bench.history.Recorder;
 import org.nareva.bench.history.SiteObserver;
 import org.nareva.bench.workload.SiteIndex;
@@ -77,6 +78,9 @@ final class SiteHost {
       }
     } else if (event instanceof SiteEvent.Delivered) {
       runner.report(createEvent(site, Kind.DELIVERED, event.round()));
+      if (plan.findDropout(site, event.round()).isPresent()) {
+        recorder.append(new HistoryEvent.SiteSilenced(site.formatId(), event.round()));
+      }
     } else if (event instanceof SiteEvent.ModelDownloaded) {
       runner.report(createEvent(site, Kind.DOWNLOADED, event.round()));
       try {

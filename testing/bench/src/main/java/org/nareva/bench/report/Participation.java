@@ -1,5 +1,7 @@
 package org.nareva.bench.report;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,8 +15,10 @@ import org.nareva.bench.history.HistoryEntry;
 import org.nareva.bench.history.HistoryEvent;
 import org.nareva.bench.history.HistoryEvent.HeaderInfo;
 import org.nareva.bench.workload.Dropout;
+import org.nareva.bench.workload.Fault;
 import org.nareva.bench.workload.SiteIndex;
 import org.nareva.bench.workload.SitePlan;
+import org.nareva.bench.workload.Target;
 import org.nareva.bench.workload.Workload;
 import org.nareva.config.Roster;
 
@@ -27,7 +31,10 @@ final class Participation {
   private final Map<Long, Map<String, HeaderInfo>> headersByRound = new HashMap<>();
   private final Map<String, TreeMap<Long, Long>> totalsBySite = new HashMap<>();
   private final Set<HistoryEvent.TrainingFailed> failures = new HashSet<>();
+  private final ListMultimap<String, Long> outageStartsBySite = ArrayListMultimap.create();
+  private final ListMultimap<String, Long> outageEndsBySite = ArrayListMultimap.create();
   private final Map<Long, Set<String>> receiptsByRound = new HashMap<>();
+  private final Map<Long, Set<String>> listedSitesByRound = new HashMap<>();
   private final Map<Long, Map<String, List<HeaderInfo>>> manifestsByRound = new HashMap<>();
 
   Participation(Workload workload, List<HistoryEntry> history) {
@@ -35,8 +42,18 @@ final class Participation {
     plan = new SitePlan(workload);
     cap = workload.budget().getCap();
     allowance = workload.budget().getAllowance();
+    Set<List<String>> fleetTargets = new HashSet<>();
+    for (Fault fault : workload.faults()) {
+      if (fault.target() instanceof Target.Sites sites && fault.action().stopsAllTraffic()) {
+        fleetTargets.add(List.copyOf(sites.ids()));
+      }
+    }
     for (HistoryEntry entry : history) {
       switch (entry.event()) {
+        case HistoryEvent.FaultStarted fault when fleetTargets.contains(fault.nodes()) ->
+            fault.nodes().forEach(site -> outageStartsBySite.put(site, fault.round()));
+        case HistoryEvent.FaultEnded fault when fleetTargets.contains(fault.nodes()) ->
+            fault.nodes().forEach(site -> outageEndsBySite.put(site, fault.round()));
         case HistoryEvent.HeaderRecorded recorded -> addHeader(recorded.header());
         case HistoryEvent.TrainingFailed failure -> failures.add(failure);
         case HistoryEvent.OfferSent sent -> addHeader(sent.header());
@@ -64,10 +81,13 @@ final class Participation {
   }
 
   private Set<String> getListedSites(long round) {
-    return manifestsByRound.getOrDefault(round, Map.of()).values().stream()
-        .flatMap(List::stream)
-        .map(HeaderInfo::site)
-        .collect(Collectors.toSet());
+    return listedSitesByRound.computeIfAbsent(
+        round,
+        _ ->
+            manifestsByRound.getOrDefault(round, Map.of()).values().stream()
+                .flatMap(List::stream)
+                .map(HeaderInfo::site)
+                .collect(Collectors.toSet()));
   }
 
   int countWastedReleases(long round) {
@@ -103,7 +123,16 @@ final class Participation {
   }
 
   private boolean canDeliver(SiteIndex site, long round) {
-    return plan.findDropout(site, round).map(Dropout.Phase.AFTER_UPLOAD::equals).orElse(true);
+    return plan.findDropout(site, round).map(Dropout.Phase.AFTER_UPLOAD::equals).orElse(true)
+        && (!isOffline(site.formatId(), round)
+            || getReceiptHolders(round).contains(site.formatId())
+            || getListedSites(round).contains(site.formatId()));
+  }
+
+  /** Returns whether a fault of many sites stopped {@code site} in any part of {@code round}. */
+  private boolean isOffline(String site, long round) {
+    return outageStartsBySite.get(site).stream().filter(start -> start <= round).count()
+        > outageEndsBySite.get(site).stream().filter(end -> end < round).count();
   }
 
   private boolean canPay(SiteIndex site, long round, long cost) {

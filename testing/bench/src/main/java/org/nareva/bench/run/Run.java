@@ -241,6 +241,8 @@ final class Run implements ClusterListener {
     for (Fault fault : workload.faults()) {
       Duration length =
           Objects.requireNonNullElse(fault.duration(), Duration.ZERO)
+              .plus(fault.repetition().interval())
+              .multipliedBy(fault.repetition().count())
               .plus(
                   fault.trigger() instanceof Fault.AfterOpening(Duration delay)
                       ? delay

@@ -16,7 +16,13 @@ public record Fault(
     Action action,
     Target target,
     @Nullable Duration duration,
+    Repetition repetition,
     Options options) {
+  /** The fault occurs {@code count} times, with {@code interval} from an end to the next start. */
+  public record Repetition(int count, Duration interval) {
+    public static final Repetition ONCE = new Repetition(1, Duration.ZERO);
+  }
+
   /**
    * The parameters that only some actions have.
    *
@@ -44,6 +50,11 @@ public record Fault(
 
     public boolean affectsLinks() {
       return this == ISOLATE || this == PARTITION || this == SLOW_LINK;
+    }
+
+    /** Returns whether the target answers no node while the fault lasts. */
+    public boolean stopsAllTraffic() {
+      return this == PAUSE || this == ISOLATE || killsProcess();
     }
 
     public boolean delaysFsync() {

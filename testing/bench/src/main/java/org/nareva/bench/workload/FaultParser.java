@@ -20,6 +20,7 @@ final class FaultParser {
       Pattern.compile(
           "(?:national|region:(?<region>\\*|\\d{1,9})):(?<selector>leader|follower|all)"
               + "|keyholder:(?<holder>\\*|\\d{1,9})"
+              + "|sites:(?<fraction>0\\.\\d{1,9}|1(?:\\.0)?)"
               + "|site:(?<siteRegion>\\*|\\d{1,9}):(?<site>\\d{1,9})");
 
   private enum Port {
@@ -36,6 +37,7 @@ final class FaultParser {
         "action",
         "target",
         "duration_s",
+        "repeat",
         "from",
         "port",
         "mbit_s",
@@ -45,10 +47,18 @@ final class FaultParser {
     Fault.Trigger trigger = parseTrigger(field.get("when"));
     Fault.Action action = field.get("action").asEnum(Fault.Action.class);
     Duration duration = field.find("duration_s").map(f -> f.asSeconds(0)).orElse(null);
+    Fault.Repetition repetition =
+        field.find("repeat").map(FaultParser::parseRepetition).orElse(Fault.Repetition.ONCE);
     Fault.Options options = parseOptions(field, action, regions);
     return parseTargets(field.get("target"), regions).stream()
-        .map(target -> new Fault(round, trigger, action, target, duration, options))
+        .map(target -> new Fault(round, trigger, action, target, duration, repetition, options))
         .toList();
+  }
+
+  private static Fault.Repetition parseRepetition(Field field) {
+    field.requireObject("count", "interval_s");
+    return new Fault.Repetition(
+        field.get("count").asInt(1, 1000), field.get("interval_s").asSeconds(0));
   }
 
   private static Fault.Options parseOptions(
@@ -91,7 +101,8 @@ final class FaultParser {
   private static Field requireOptions(Field field, String... names) {
     return field.requireObject(
         Stream.concat(
-                Stream.of("round", "when", "action", "target", "duration_s"), Stream.of(names))
+                Stream.of("round", "when", "action", "target", "duration_s", "repeat"),
+                Stream.of(names))
             .toArray(String[]::new));
   }
 
@@ -130,14 +141,20 @@ final class FaultParser {
     Matcher match = TARGET.matcher(field.asText().strip().toLowerCase(Locale.ROOT));
     require(
         match.matches(),
-        "%s must be region:R:SELECTOR, national:SELECTOR, keyholder:K or site:R:S, with SELECTOR"
-            + " one of leader, follower, all; not %s",
+        "%s must be region:R:SELECTOR, national:SELECTOR, keyholder:K, site:R:S or sites:FRACTION,"
+            + " with SELECTOR one of leader, follower, all; not %s",
         field.path(),
         field.node());
     if (match.group("holder") != null) {
       return parseIndices(field, match.group("holder"), Roster.KEY_HOLDER_COUNT, "key holder")
           .mapToObj(Target.KeyHolder::new)
           .toList();
+    }
+    if (match.group("fraction") != null) {
+      Target.Sites sites =
+          Target.Sites.select(Double.parseDouble(match.group("fraction")), regions);
+      require(!sites.ids().isEmpty(), "%s: %s selects no site", field.path(), field.node());
+      return List.of(sites);
     }
     if (match.group("site") != null) {
       return parseIndices(field, match.group("siteRegion"), regions.size(), "region")

@@ -1,7 +1,10 @@
 package org.nareva.bench.workload;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeSet;
 import org.nareva.config.Role;
 import org.nareva.config.Roster;
 
@@ -24,6 +27,7 @@ public sealed interface Target {
       case Replicas _ -> role.isAggregator() && getGroupId().equals(groupId);
       case KeyHolder holder -> holder.formatId().equals(nodeId);
       case Site site -> site.index().formatId().equals(nodeId);
+      case Sites sites -> role == Role.SITE && sites.ids().contains(nodeId);
     };
   }
 
@@ -59,6 +63,29 @@ public sealed interface Target {
 
     public String formatId() {
       return "keyholder-" + index;
+    }
+  }
+
+  /** The first {@code fraction} of each region's sites. National events trigger its faults. */
+  record Sites(double fraction, Set<String> ids) implements Target {
+    static Sites select(double fraction, List<Integer> regions) {
+      Set<String> ids = new TreeSet<>();
+      for (int region = 0; region < regions.size(); region++) {
+        for (int site = 0; site < Math.round(fraction * regions.get(region)); site++) {
+          ids.add(new SiteIndex(region, site).formatId());
+        }
+      }
+      return new Sites(fraction, ids);
+    }
+
+    @Override
+    public OptionalInt getRegion() {
+      return OptionalInt.empty();
+    }
+
+    @Override
+    public String format() {
+      return "sites:" + fraction;
     }
   }
 

@@ -3,10 +3,21 @@ package org.nareva.bench.workload;
 import static org.nareva.bench.workload.InvalidWorkloadException.require;
 
 import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Set;
 import org.nareva.bench.workload.Target.Selector;
 
 /** The rules that relate several fields of a workload. */
 final class WorkloadValidator {
+  /** The actions that do not involve a disk. */
+  private static final Set<Fault.Action> TRANSIENT_ACTIONS =
+      EnumSet.of(
+          Fault.Action.KILL,
+          Fault.Action.PAUSE,
+          Fault.Action.ISOLATE,
+          Fault.Action.PARTITION,
+          Fault.Action.SLOW_LINK);
+
   private WorkloadValidator() {}
 
   static void validate(Workload workload) {
@@ -26,6 +37,15 @@ final class WorkloadValidator {
               || (fault.target() instanceof Target.Replicas source
                   && source.selector() != Selector.ALL),
           "%s: restore requires a leader or follower as its target",
+          name);
+      require(
+          !(fault.target() instanceof Target.Sites) || TRANSIENT_ACTIONS.contains(fault.action()),
+          "%s: this target requires kill, pause, isolate, partition or slow_link",
+          name);
+      require(
+          fault.repetition().count() == 1
+              || (fault.duration() != null && TRANSIENT_ACTIONS.contains(fault.action())),
+          "%s: repeat requires duration_s, and kill, pause, isolate, partition or slow_link",
           name);
       validateCount(workload, fault, name);
       if (fault.target() instanceof Target.Replicas replicas) {

@@ -21,7 +21,6 @@ import org.nareva.bench.history.HistoryEvent.HeaderRecorded;
 import org.nareva.bench.history.HistoryEvent.LatestRead;
 import org.nareva.bench.history.HistoryEvent.LinksChanged;
 import org.nareva.bench.history.HistoryEvent.RoundEnded;
-import org.nareva.bench.history.HistoryEvent.SpecIssued;
 import org.nareva.bench.history.HistoryEvent.Topology;
 import org.nareva.bench.history.HistoryEvent.TrainingStarted;
 import org.nareva.bench.history.HistoryEvent.TrainingStopped;
@@ -30,6 +29,9 @@ import org.nareva.bench.history.HistoryEvent.TrainingStopped;
 class ProgressAndChargeTest {
   /** Two periods, the deadline, the grace period and the stated wait. */
   private static final int LIMIT_SECONDS = 2 * 5 + 40 + 20 + 30;
+
+  private static final Map<String, Integer> WILLING_COUNTS = Map.of("a", 8, "b", 8, "c", 8);
+  private static final long SITE_CLOCK_SKEW_MILLIS = 3_600_000;
 
   private final List<HistoryEntry> history = new ArrayList<>();
 
@@ -40,8 +42,9 @@ class ProgressAndChargeTest {
       groups.put(group, List.of(group + 0, group + 1, group + 2));
     }
     append(0, new Topology(groups));
-    Map<String, Integer> willing = Map.of("a", 8, "b", 8, "c", 8);
-    append(0, new TrainingStarted(5000, 40_000, 20_000, 8, 0.5, List.of(willing, Map.of("a", 7))));
+    append(
+        0,
+        new TrainingStarted(5000, 40_000, 20_000, 8, 0.5, List.of(WILLING_COUNTS, Map.of("a", 7))));
   }
 
   @Test
@@ -76,11 +79,14 @@ class ProgressAndChargeTest {
     assertThat(findRules(501 + LIMIT_SECONDS)).contains("no_progress");
   }
 
-  @Test
-  void allowsFenceToWaitForEveryReplica() {
-    startFault(1, "kill", "national0", "national1");
-    append(2, new FaultEnded(1, "kill", List.of("national0")));
-    assertThat(findRules(500)).isEmpty();
+  @ParameterizedTest
+  @CsvSource({"kill, true", "rollback, false", "wipe, false"})
+  void expectsProgressFromARestartedMajorityOnlyWithIntactDisks(String action, boolean isDue) {
+    startFault(1, "kill", "national1");
+    startFault(1, action, "national0");
+    append(2, new FaultEnded(1, action, List.of("national0")));
+    assertThat(findRules(2 + LIMIT_SECONDS)).isEmpty();
+    assertThat(findRules(3 + LIMIT_SECONDS).contains("no_progress")).isEqualTo(isDue);
   }
 
   @Test
@@ -93,37 +99,75 @@ class ProgressAndChargeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"a0 a1 b0 b1 c0 c1", "keyholder-0 keyholder-1 keyholder-2"})
-  void reportsPaymentUnderSpecIssuedDuringOutage(String nodes) {
-    startFault(10, "kill", nodes.split(" ", -1));
-    append(39, new SpecIssued(1));
-    append(40, new SpecIssued(2));
-    appendHeader(1, 10);
+  @CsvSource({
+    // The nodes that are down from 10 s to 20 s, whether a has standbys, and the detection time.
+    "a0 a1, false, 2000",
+    "a0 a1 b0 b1 c0 c1, true, 2000",
+    "b0 b1 c0 c1, false, 2000",
+    "national0 national1, true, 2000",
+    "keyholder-0 keyholder-1 keyholder-2, true, 6000"
+  })
+  void reportsPaymentDuringOutage(String nodeNames, boolean hasStandbys, int detectionMillis) {
+    startSites(hasStandbys);
+    List<String> nodes = List.of(nodeNames.split(" ", -1));
+    append(10, new LinksChanged(nodes, List.of(), true));
+    append(20, new LinksChanged(nodes, List.of(), false));
+    appendPaymentAt(10_000 + detectionMillis - 1);
+    appendPaymentAt(20_000);
     assertThat(findRules(50)).isEmpty();
-    appendHeader(2, 20);
-    assertThat(findRules(50)).containsExactly("futile_release");
+
+    appendPaymentAt(10_000 + detectionMillis);
+    appendPaymentAt(19_999);
+
+    assertThat(findRules(50)).containsExactly("futile_release", "futile_release");
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "isolate, a0 a1 b0 b1 c0 c1",
-    "partition, a0 a1 a2 b0 b1 b2 c0 c1 c2",
-    "partition, keyholder-0 keyholder-1 keyholder-2"
-  })
-  void reportsPaymentUnderSpecIssuedDuringPartition(String action, String nodeNames) {
+  @ValueSource(strings = {"a0 a1", "a0 a1 b0 b1", "b0 b1 c0 c1", "keyholder-0 keyholder-1"})
+  void allowsPaymentWhileStandbysCanReachTheFloor(String nodes) {
+    startSites(true);
+    append(10, new LinksChanged(List.of(nodes.split(" ", -1)), List.of(), true));
+    appendPaymentAt(40_000);
+
+    assertThat(findRules(50)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a0 a1 a2 b0 b1 b2 c0 c1 c2", "keyholder-0 keyholder-1 keyholder-2"})
+  void reportsPaymentDuringPartitionFromEveryNationalReplica(String nodeNames) {
+    startSites(true);
     List<String> nodes = List.of(nodeNames.split(" ", -1));
-    append(1, new FaultStarted(1, action, nodes));
     append(1, new LinksChanged(nodes, List.of("national0", "national1"), true));
-    append(35, new SpecIssued(1));
     append(35, new LinksChanged(List.of("national2"), nodes, true));
-    append(65, new SpecIssued(2));
-    append(66, new LinksChanged(List.of("national2"), nodes, false));
-    append(67, new SpecIssued(3));
-    appendHeader(1, 10);
-    appendHeader(3, 20);
+    appendPaymentAt(36_000);
     assertThat(findRules(70)).isEmpty();
-    appendHeader(2, 20);
+
+    appendPaymentAt(41_000);
+
     assertThat(findRules(70)).containsExactly("futile_release");
+  }
+
+  @Test
+  void reportsStallOfRegionsThatAStandbyCanAdopt() {
+    startSites(true);
+    append(0, new TrainingStarted(5000, 40_000, 20_000, 24, 0.5, List.of(WILLING_COUNTS)));
+    startFault(1, "kill", "a0", "a1", "a2", "b0", "b1", "b2");
+    appendRead(LIMIT_SECONDS, 0);
+
+    assertThat(findRules(LIMIT_SECONDS + 1)).containsExactly("no_progress");
+  }
+
+  @Test
+  void voidsReceiptsOfADeadRegionOnlyIfNoStandbyCanGetTheirPayloads() {
+    appendStandbys();
+    appendReceipts(0, 1);
+    startFault(1, "kill", "a0", "a1", "a2", "b0", "b1", "b2");
+    appendVersionWithoutSites(61, 1);
+    assertThat(findRules(61)).containsExactly("lost_receipt");
+
+    append(61, new HistoryEvent.SiteSilenced("site0", 1));
+
+    assertThat(findRules(61)).isEmpty();
   }
 
   @Test
@@ -167,8 +211,8 @@ class ProgressAndChargeTest {
 
   @Test
   void receiptsOfALaterRoundShowThatTheFenceWasPassed() {
-    startFault(1, "kill", "a0");
-    append(2, new FaultEnded(1, "kill", List.of("a0")));
+    startFault(1, "wipe", "a0");
+    append(2, new FaultEnded(1, "wipe", List.of("a0")));
     startFault(10, "kill", "a1");
     append(11, new RoundEnded(1, 0));
     appendReceipts(15, 2);
@@ -190,10 +234,10 @@ class ProgressAndChargeTest {
 
   @Test
   void reportsPaymentLongAfterItsGrant() {
-    appendPayment(1, 30_000, false);
+    appendPayment(1, 1999, false);
     assertThat(findRules(1)).isEmpty();
 
-    appendPayment(2, 30_001, false);
+    appendPayment(2, 2000, false);
 
     assertThat(findRules(1)).containsExactly("ungranted_release");
   }
@@ -211,7 +255,37 @@ class ProgressAndChargeTest {
   }
 
   private void appendPayment(long round, long grantAgeMillis, boolean followsTrial) {
-    append(0, new HistoryEvent.PaymentObserved("site", round, grantAgeMillis, followsTrial));
+    append(0, new HistoryEvent.PaymentObserved("site", round, 0, grantAgeMillis, followsTrial));
+  }
+
+  private void appendStandbys() {
+    var standbys = Map.of("a", List.of("b", "c"), "b", List.of("c", "a"), "c", List.of("a", "b"));
+    append(0, new HistoryEvent.StandbysListed(standbys));
+  }
+
+  /** Starts every site, with a floor of 16 in round 1, and a receipt that relates two clocks. */
+  private void startSites(boolean hasStandbys) {
+    if (hasStandbys) {
+      appendStandbys();
+    }
+    for (String region : WILLING_COUNTS.keySet()) {
+      for (int index = 0; index < 8; index++) {
+        append(0, new HistoryEvent.SiteStarted(region + "-site" + index, region, 8, 1e-6));
+      }
+    }
+    var spec = new HistoryEvent.SpecInfo("spec", 1, 1, 16, 1, 1, 1, 1, false);
+    append(0, new HistoryEvent.SpecReceived(spec));
+    append(0, new HistoryEvent.ReceiptReported("a-site1", 1));
+    appendSiteEntry(new HistoryEvent.ReceiptReceived("a-site1", 1, "payload"));
+  }
+
+  private void appendPaymentAt(long runnerMillis) {
+    long siteMillis = runnerMillis + SITE_CLOCK_SKEW_MILLIS;
+    appendSiteEntry(new HistoryEvent.PaymentObserved("a-site0", 1, siteMillis, 0, false));
+  }
+
+  private void appendSiteEntry(HistoryEvent event) {
+    history.add(new HistoryEntry("fleet", history.size(), SITE_CLOCK_SKEW_MILLIS, event));
   }
 
   private void appendReceipts(int seconds, long round) {
@@ -239,6 +313,7 @@ class ProgressAndChargeTest {
     new FailoverCheck(index, findings).run();
     new ProgressCheck(index, findings).run();
     new ChargeCheck(index, findings).run();
+    new FutilityCheck(index, findings).run();
     return findings.getViolations().stream().map(Violation::rule).toList();
   }
 

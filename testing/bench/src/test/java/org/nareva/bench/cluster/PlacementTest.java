@@ -22,6 +22,26 @@ class PlacementTest {
   }
 
   @Test
+  void sharesAProcessOnlyBetweenSitesWithTheSameFaults() {
+    String json =
+        """
+        {"regions": [9, 12], "faults": [
+          {"round": 1, "when": {"after_s": 1}, "action": "kill", "target": "sites:0.1"},
+          {"round": 2, "when": {"after_s": 1}, "action": "pause", "target": "sites:0.33"}]}
+        """;
+
+    Set<ProcessPlan> plans =
+        Placement.createSingle(new Address("host", 1))
+            .placeProcesses(WorkloadParser.parse(json.getBytes(UTF_8)), false)
+            .keySet();
+
+    assertThat(plans)
+        .filteredOn(plan -> plan.role() == Role.SITE)
+        .extracting(plan -> plan.nodeIds().size())
+        .containsExactly(2, 5, 14);
+  }
+
+  @Test
   void separatesReplicasAndBalancesSites() {
     Workload workload = WorkloadParser.parse("{\"regions\": [100, 300, 100, 100]}".getBytes(UTF_8));
     List<Address> national = createHosts("national", 3);

@@ -13,7 +13,9 @@ import org.nareva.bench.workload.Target;
 class TriggerMatcherTest {
   private static TriggerMatcher createMatcher(Fault.Trigger trigger) {
     var target = new Target.Replicas(OptionalInt.empty(), Target.Selector.LEADER);
-    var fault = new Fault(2, trigger, Fault.Action.KILL, target, null, Fault.Options.NONE);
+    var fault =
+        new Fault(
+            2, trigger, Fault.Action.KILL, target, null, Fault.Repetition.ONCE, Fault.Options.NONE);
     return new TriggerMatcher(List.of(new FaultRecord(fault)));
   }
 

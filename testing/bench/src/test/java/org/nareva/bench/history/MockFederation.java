@@ -152,6 +152,8 @@ final class MockFederation implements AutoCloseable {
     listed.forEach((region, drafts) -> deliverSummary(round, region, drafts));
     if (scenario == Scenario.SEVEN_SITE_SUMMARY) {
       deliverSummary(round, "region-1", listed.get("region-1").subList(0, 7));
+    } else if (scenario == Scenario.SUMMARIES_THAT_DIFFER_BY_ONE_SITE) {
+      deliverSummary(round, "region-0", firstRegion.subList(0, 8));
     }
     Manifest manifest = createManifest(round, listed);
     unmask(manifest, scenario == Scenario.FOUR_APPROVALS ? 4 : 5);

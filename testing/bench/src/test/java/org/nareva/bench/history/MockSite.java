@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nareva.bench.history.HistoryEvent.FaultEnded;
@@ -50,6 +51,7 @@ final class MockSite implements AutoCloseable {
   private SiteObserver observer;
   private long totalSpent;
   private int drawCount;
+  private Instant paymentTime = Instant.EPOCH;
 
   MockSite(Recorder recorder, String id, String regionId, Path directory)
       throws IOException, SQLException {
@@ -60,7 +62,7 @@ final class MockSite implements AutoCloseable {
     ledger = DriverManager.getConnection("jdbc:sqlite:" + dataDirectory.resolve("ledger.db"));
     execute("PRAGMA journal_mode = WAL");
     execute("PRAGMA synchronous = OFF");
-    execute("CREATE TABLE releases (header BLOB)");
+    execute("CREATE TABLE releases (header BLOB, recorded_at TEXT)");
     ledger.setAutoCommit(false);
     restart();
   }
@@ -167,6 +169,7 @@ final class MockSite implements AutoCloseable {
           List.of(GrantRequest.newBuilder().setRound(round.number()).build()),
           Grant.getDefaultInstance());
     }
+    paymentTime = Instant.now().plusSeconds(scenario == Scenario.PAYMENT_AFTER_EXPIRY ? 2 : 0);
     ByteString payload = vector.concat(createTrailer(scenario, update));
     long cost = CALIBRATION.getCost() * (scenario == Scenario.UNDERSTATED_COST ? 99 : 100) / 100;
     Header header =
@@ -246,7 +249,8 @@ final class MockSite implements AutoCloseable {
 
   private void insert(Draft draft) throws SQLException {
     execute(
-        "INSERT INTO releases VALUES (x'" + Documents.toHex(draft.header().toByteString()) + "')");
+        "INSERT INTO releases VALUES (x'%s', '%s')"
+            .formatted(Documents.toHex(draft.header().toByteString()), paymentTime));
   }
 
   private void execute(String sql) throws SQLException {

@@ -96,6 +96,9 @@ class WorkloadParserTest {
           1 | 'after_s': 0        | kill     | site:*:8        | site 8 does not exist
           1 | 'after_s': 0        | kill     | keyholder:7     | key holder 7 does not exist
           1 | 'after_s': 0        | kill     | national        | must be region:R:SELECTOR
+          1 | 'after_s': 0        | wipe     | sites:0.5       | this target requires kill
+          1 | 'after_s': 0        | kill     | sites:0.01      | selects no site
+          1 | 'after_s': 0        | kill     | sites:1.5       | sites:FRACTION
           4 | 'after_s': 0        | kill     | national:all    | round must be from 1 to 3
           1 | 'phase': 'recorded' | kill     | national:all    | requires a site target
           1 | 'accepted': 3       | kill     | national:leader | can never fire
@@ -120,6 +123,21 @@ class WorkloadParserTest {
             formatFault(2, "'after_s': 0", "wipe", "national:follower"),
             formatFault(1, "'after_s': 0", "wipe", "region:0:follower"))) {
       assertThat(parseFaults(first + second).faults()).hasSize(2);
+    }
+  }
+
+  @Test
+  void repeatsOnlyFaultsThatEndAndKeepTheDisk() {
+    String fault =
+        "{'round': 1, 'when': {'after_s': 0}, 'target': 'national:leader',"
+            + " 'repeat': {'count': 3, 'interval_s': 2}, %s}";
+
+    assertThat(parseFaults(fault.formatted("'action': 'pause', 'duration_s': 1")).faults())
+        .extracting(Fault::repetition)
+        .containsExactly(new Fault.Repetition(3, Duration.ofSeconds(2)));
+    for (String fields : List.of("'action': 'pause'", "'action': 'wipe', 'duration_s': 1")) {
+      assertThatThrownBy(() -> parseFaults(fault.formatted(fields)))
+          .hasMessageContaining("repeat requires duration_s");
     }
   }
 
