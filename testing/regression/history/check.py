@@ -6,6 +6,8 @@ A rule's name starts with its promise's id, or with "limit" for a documented exc
 
 import bisect
 import collections
+import datetime
+import hashlib
 import itertools
 import json
 import math
@@ -17,13 +19,16 @@ import functools
 import operator
 
 from cluster import DELTA, EPSILON, FLOOR_FRACTION, ROUND_WINDOW, SLOT_COUNT
-from signatures import verify_signed_record
+from signatures import parse_message, verify_signed_record
 
 # The largest rho for (EPSILON, DELTA), in units of 1e-12, by the conversion in docs/design/privacy.md.
 CAP = 1e12 * max(
     (EPSILON - math.log(1 - 1 / alpha) + math.log(alpha * DELTA) / (alpha - 1)) / alpha
     for alpha in (1 + 10 ** (step / 5000) for step in range(-25000, 15000))
 )
+DETECTION_S = 2
+# The national leader takes up to 4 s to notice unreachable key holders: a known issue.
+KEY_HOLDER_DETECTION_S = DETECTION_S + 4
 
 
 class History(collections.defaultdict):
@@ -37,6 +42,13 @@ class History(collections.defaultdict):
 
     def get_versions(self):
         return {version["version"]: version for version in reversed(self["version"])}
+
+    def get_rosters(self):
+        """Returns the first roster and those given to `roster publish`, in order, by hash."""
+        first_hash = hashlib.sha256(parse_message(bytes.fromhex(self.setup["roster"]))[1][0]).hexdigest()
+        return {first_hash: self.setup["roster"]} | {
+            event["hash"]: event["content"] for event in self["roster_offered"]
+        }
 
     def list_commands(self, *prefix):
         return [event for event in self["command"] if tuple(event["arguments"][: len(prefix)]) == prefix]
@@ -82,6 +94,7 @@ def list_publications(history):
 def check_versions(history):
     setup, versions = history.setup, history.get_versions()
     signed_records = {event["version"]: event["content"] for event in history["signed_record"]}
+    signing_rosters = {event["version"]: event["roster_hash"] for event in history["manifest"]}
     for version in history["version"]:
         number, time = version["version"], version["t"]
         if versions[number]["hash"] != version["hash"]:
@@ -117,7 +130,12 @@ def check_versions(history):
         if version["round"] and max(copy_counts.values(), default=0) <= setup["regional_count"] // 2:
             yield "C17 served_before_copied", time, f"version {number} on {version['file_holders']}"
         if number in signed_records:
-            record_hash, signer_count = verify_signed_record(signed_records[number], setup["roster"])
+            roster_hash = signing_rosters.get(number)
+            record_hash, signer_count = max(
+                verify_signed_record(signed_records[number], content)
+                for candidate, content in history.get_rosters().items()
+                if roster_hash in (None, candidate) or roster_hash not in history.get_rosters()
+            )
             if record_hash != version["hash"] or signer_count <= setup["national_count"] // 2:
                 yield (
                     "C17 not_signed",
@@ -397,7 +415,6 @@ def check_spend(history):
                     event["t"],
                     f"{event['sites']}: the header is on {event['header_holders']}",
                 )
-    spec_times = {event["round"]: event["t"] for event in history.list_logs("national", "spec has")}
     for site in setup["sites"]:
         sent_total, recorded_total, last_round = 0, 0, None
         for row in sorted(
@@ -420,11 +437,15 @@ def check_spend(history):
             if row["origin"] == "drawn" and row["cost"] * setup["planned_rounds"] > CAP * (1 + 1e-9):
                 yield "S7 cost_exceeds_allowance", row["t"], label
             for outage in history["outage"] if row["origin"] == "drawn" else ():
-                if outage["start"] + 30 <= spec_times.get(row["round"], 0) <= outage["t"]:
+                paid_time = datetime.datetime.fromisoformat(row["recorded_at"]).timestamp() - setup["start_wall_time"]
+                delay = KEY_HOLDER_DETECTION_S if any("keyholder" in node for node in outage["nodes"]) else DETECTION_S
+                if outage["start"] + delay <= paid_time <= outage["t"] and site.startswith(
+                    outage.get("site_prefix", "")
+                ):
                     yield (
                         "P9 paid_in_outage",
                         row["t"],
-                        f"{label}: {outage['mode']} {outage['nodes']}",
+                        f"{label}, {paid_time - outage['start']:.1f} s into: {outage['mode']} {outage['nodes']}",
                     )
             if row["payload"] in sent:
                 sent_total += row["cost"]
@@ -602,6 +623,36 @@ def check_reads(history):
             yield "R6 client_went_back", event["t"], f"{event['version']} {event['error']}"
 
 
+def check_rosters(history):
+    ranks = {roster_hash: rank for rank, roster_hash in enumerate(history.get_rosters())}
+    versions, highest_rank = history.get_versions(), 0
+    openings = {event["round"]: event["t"] for event in history.list_logs("national", "opened")}
+    for manifest in sorted(history["manifest"], key=lambda manifest: manifest["version"]):
+        time, label = manifest["t"], f"version {manifest['version']} round {manifest['round']}"
+        rank = ranks.get(manifest["roster_hash"])
+        if rank is None:
+            yield "E1 draft_in_effect", time, label
+            continue
+        if rank < highest_rank:
+            yield "E2 roster_went_back", time, label
+        highest_rank = max(rank, highest_rank)
+        sites = {entry["site"] for entry in versions[manifest["version"]].get("contributions", ())}
+        for published in history["roster_published"]:
+            if published["t"] < openings.get(manifest["round"], 0):
+                if rank < ranks[published["hash"]]:
+                    yield "E2 roster_not_activated", time, f"{label}; published at {published['t']} s"
+                if published["revoked_site"] in sites:
+                    yield "E3 revocation_undone", time, f"{label} lists {published['revoked_site']}"
+    for published in history["roster_published"]:
+        for row in history["ledger"]:
+            if (
+                row["site"] == published["revoked_site"]
+                and row["receipt"]
+                and openings.get(row["round"], 0) > published["t"]
+            ):
+                yield "E3 revoked_site_accepted", row["t"], f"{row['site']} round {row['round']}"
+
+
 def check_operator_versions(history):
     origins = [
         version for version in history.get_versions().values() if version["origin"] in ("supplied", "republished")
@@ -633,6 +684,7 @@ CHECKS = (
     check_rounds,
     check_spend,
     check_reads,
+    check_rosters,
     check_operator_versions,
 )
 

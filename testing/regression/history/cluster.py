@@ -195,7 +195,7 @@ class Cluster:
             threading.Lock(),
         )
         self.backup_locks = collections.defaultdict(threading.Lock)
-        self.damaged_files = set()
+        self.damaged_files, self.revoked_sites = set(), set()
         for name in ("logs", "trainer", "backups", "tmp"):
             (work / name).mkdir(parents=True)
         shutil.copy(SCRIPT_DIRECTORY / "trainer.py", work / "trainer")

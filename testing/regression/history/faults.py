@@ -9,6 +9,7 @@ from contextlib import contextmanager, suppress
 
 from cluster import create_model, wait_until
 from observe import compute_hash
+from signatures import parse_message
 
 from plan import state_plan
 
@@ -378,44 +379,47 @@ def run_operator_action(cluster, rng):
         elif action == "readmit":
             cluster.run_command("readmit", cluster.root, rng.choice(cluster.sites))
         else:
-            publish_roster(cluster, rng)
+            publish_roster(cluster, sign_roster(cluster, rng))
     finally:
         cluster.operator_lock.release()
 
 
-def publish_roster(cluster, rng):
-    """Publishes a roster whose period differs by a few milliseconds."""
-    settings, roster_file = (
-        cluster.work / "federation.toml",
-        cluster.work / f"roster-{cluster.get_time()}",
+def pause_training(cluster):
+    """Returns once the round in progress has ended."""
+    cluster.run_command("pause", cluster.root)
+    wait_until(lambda: (leader := cluster.find_leader("national")) and leader.get_metric("round_phase") == 5, 30)
+    time.sleep(2)
+
+
+def sign_roster(cluster, rng, *options):
+    """Returns the file of a draft whose period differs by a few milliseconds."""
+    settings, roster_file = cluster.work / "federation.toml", cluster.work / f"roster-{cluster.get_time()}"
+    period = f'period = "{cluster.period_s * 1000 + rng.randint(1, 200)}ms"'
+    settings.write_text(state_plan(re.sub('period = ".*"', period, settings.read_text())))
+    status, output = cluster.run_command(
+        *("roster", "sign", "--root-key", cluster.root / "root.key", "--from", cluster.roster_file),
+        *("--settings", settings, "-o", roster_file, *options),
     )
-    settings.write_text(
-        state_plan(
-            re.sub(
-                'period = ".*"',
-                f'period = "{cluster.period_s * 1000 + rng.randint(1, 200)}ms"',
-                settings.read_text(),
-            )
-        )
-    )
-    if not cluster.run_command(
-        "roster",
-        "sign",
-        "--root-key",
-        cluster.root / "root.key",
-        "--from",
-        cluster.roster_file,
-        "--settings",
-        settings,
-        "-o",
-        roster_file,
-    )[0]:
-        cluster.roster_file = roster_file
-        wait_until(
-            lambda: cluster.run_command("roster", "publish", cluster.root, roster_file)[0] in (0, 2),
-            100,
-            1,
-        )
+    if status:
+        raise RuntimeError(output)
+    return roster_file
+
+
+def publish_roster(cluster, roster_file, revoked_site=None):
+    """Repeats `roster publish` for up to 100 s, and returns whether it succeeded."""
+    cluster.roster_file, content, statuses = roster_file, roster_file.read_bytes(), []
+    roster_hash = compute_hash(parse_message(content)[1][0])
+    cluster.record("roster_offered", hash=roster_hash, content=content.hex())
+
+    def try_publication():
+        statuses.append(cluster.run_command("roster", "publish", cluster.root, roster_file)[0])
+        return statuses[-1] in (0, 2)
+
+    wait_until(try_publication, 100, 1)
+    if statuses[-1] == 0:
+        cluster.record("roster_published", hash=roster_hash, revoked_site=revoked_site)
+        cluster.revoked_sites.update([revoked_site] if revoked_site else [])
+    return statuses[-1] == 0
 
 
 def download_model(cluster, rng):

@@ -46,28 +46,17 @@ def list_outages(cluster):
     }
 
 
-def list_payments(cluster):
-    for node in cluster.site_nodes:
-        cluster.observer.read_ledgers(node)
-    return {
-        (event["site"], event["round"])
-        for event in list(cluster.events)
-        if event["kind"] == "ledger" and event["origin"] == "drawn"
-    }
-
-
 @register_scenario("grants", min_training_duration_ms=1000 * TRAINING_DURATION_S)
 def run_grants(cluster, rng, end):
-    """Each outage starts about 7 s before the first payment of a round, and ends about 8 s after it."""
+    """Each outage starts 2 to 8 s before the first payment of a round, and lasts 15 s. check_spend has the rule."""
     while cluster.get_time() < end:
         for name, (outage, site_prefix) in list_outages(cluster).items():
             faults.wait_for_log_line(cluster.find_leader("national", 30), "spec has", 60)
-            time.sleep(rng.uniform(1.5, 2))
-            previous = list_payments(cluster)
+            time.sleep(TRAINING_DURATION_S - (8 if "key holders" in name else rng.uniform(2, 3)))
             with faults.lock_nodes(cluster, name, cluster.replicas + cluster.key_holders, blocking=True), outage:
-                time.sleep(TRAINING_DURATION_S + 6)
-                payments = list_payments(cluster) - previous
-            if futile := sorted(payment for payment in payments if payment[0].startswith(site_prefix)):
-                cluster.record("problem", rule="P9 paid_without_grant", detail=f"{name}: {futile}")
+                start = cluster.get_time()
+                time.sleep(15)
+                nodes = ["keyholder"] if "key holders" in name else []
+                cluster.record("outage", start=start, mode=name, nodes=nodes, site_prefix=site_prefix)
             if not wait_for_progress(cluster, name):
                 return

@@ -241,6 +241,7 @@ class Observer:
                 version=number,
                 sha=digest,
                 round=spec[4][0],
+                roster_hash=spec[3][0].hex(),
                 model_hash=spec[5][0].hex(),
                 checked_in=spec[7][0],
                 floor=spec[8][0],
@@ -386,7 +387,7 @@ class Observer:
             with closing(sqlite3.connect(f"file:{data}/ledger.db?mode=ro", uri=True, timeout=0.2)) as database:
                 rows = database.execute(
                     "SELECT id, round, origin, cost, total_spent, payload_sha256, receipt IS NOT NULL,"
-                    " training FROM releases ORDER BY id DESC LIMIT 40"
+                    " training, recorded_at FROM releases ORDER BY id DESC LIMIT 40"
                 ).fetchall()
                 doubts = database.execute(
                     "SELECT id, first_round, last_round, max_total, resolution FROM doubts ORDER BY id"
@@ -397,7 +398,7 @@ class Observer:
         for kind, keys, table in (
             (
                 "ledger",
-                ("id", "round", "origin", "cost", "total", "payload", "receipt", "training"),
+                ("id", "round", "origin", "cost", "total", "payload", "receipt", "training", "recorded_at"),
                 rows[::-1],
             ),
             ("doubt", ("id", "first_round", "last_round", "max_total", "resolution"), doubts),

@@ -1,5 +1,6 @@
 """Plants one error at a time in a recorded history, and requires the checker to report it."""
 
+import datetime
 import re
 
 
@@ -40,6 +41,9 @@ def list_planted_errors(history):
         lambda event: event["status"] == 200 and event["name"] == "record" and event["selector"] == number,
     )
     doubt = {"site": row["site"], "first_round": 1, "last_round": 1, "resolution": None, "t": 1}
+    offered = add_event("roster_offered", hash="next", content="")
+    published = add_event("roster_published", hash="next", revoked_site=row["site"], t=0)
+    paid_time = datetime.datetime.fromisoformat(row["recorded_at"]).timestamp() - history.setup["start_wall_time"]
     # The first byte of each signature is altered.
     altered = re.sub(
         rb"(?<=national-\d\x12\x40).",
@@ -135,7 +139,10 @@ def list_planted_errors(history):
             ("P4 understated_spend", (row, {"total": 0})),
             ("P9 overstated_spend", (row, {"total": row["total"] + 1})),
             ("P9 charged_without_consent", add_event("ledger", row, origin="assumed", payload="")),
-            ("P9 paid_in_outage", add_event("outage", start=-30, mode="planted", nodes=[])),
+            (
+                "P9 paid_in_outage",
+                add_event("outage", start=paid_time - 2.01, t=paid_time + 0.01, mode="planted", nodes=[]),
+            ),
             ("S7 cost_exceeds_allowance", (row, {"cost": row["cost"] * 2})),
             ("S4 doubt_with_intact_ledger", add_event("doubt", doubt)),
             ("S4 released_in_doubt", add_event("doubt", doubt)),
@@ -158,6 +165,13 @@ def list_planted_errors(history):
             ("C18 latest_without_key_holders", add_event("unrecovered", start=0)),
             ("R6 client_went_back", add_event("client_read", start=10**6, version=0, error=None)),
             ("R22 wrong_approval", (read, {"selector": "approved", "version": 0})),
+        ],
+        "check_rosters": [
+            ("E1 draft_in_effect", (manifest, {"roster_hash": "draft"})),
+            ("E2 roster_went_back", offered, (manifest, {"roster_hash": "next"})),
+            ("E2 roster_not_activated", offered, published),
+            ("E3 revocation_undone", offered, published),
+            ("E3 revoked_site_accepted", offered, published),
         ],
         "check_operator_versions": [
             (

@@ -12,7 +12,6 @@ import shutil
 import signal
 import sys
 import tempfile
-import time
 import traceback
 from pathlib import Path
 
@@ -20,20 +19,16 @@ sys.dont_write_bytecode = True
 import faults
 import grant_scenarios  # noqa: F401  (registers its scenario)
 import quorum_scenarios  # noqa: F401  (registers its scenarios)
+import roster_scenarios  # noqa: F401  (registers its scenarios)
 import scenarios
-from cluster import Cluster, enter_network_namespace, wait_until
+from cluster import Cluster, enter_network_namespace
 from observe import Observer
 
 
 def record_final_state(cluster, observer):
     """Pauses training, reads every file of every version from each national replica, scans the disks and audits."""
     cluster.operator_lock.acquire(timeout=120)
-    cluster.run_command("pause", cluster.root)
-    wait_until(
-        lambda: (leader := cluster.find_leader("national")) and leader.get_metric("round_phase") == 5,
-        30,
-    )
-    time.sleep(2)
+    faults.pause_training(cluster)
     observer.stop()
     national = cluster.groups["national"]
     observer.read_version(national[0], "latest")

@@ -77,7 +77,7 @@ def join_threads(threads):
 
 def wait_for_progress(cluster, label, site_count=None, round_count=1, timeout=STALL_TIMEOUT_S):
     """Records the time until the next round's version, and until one with site_count sites. Returns whether both came."""
-    observer, site_count = cluster.observer, site_count or len(cluster.sites)
+    observer, site_count = cluster.observer, site_count or len(cluster.sites) - len(cluster.revoked_sites)
     previous = observer.latest_round["round"]
     first = wait_until(lambda: observer.latest_round["round"] > previous, timeout)
     complete = (

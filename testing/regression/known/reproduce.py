@@ -877,7 +877,8 @@ def check_waive_unavailable(federation, options):
     federation.start_processes("national-0")
     latest = federation.poll_for_version(0, 60)
     result = federation.run_command("waive", federation.directory, "b", "c", check=False)
-    return not latest or latest["version"] < served["version"] or result.returncode != 1, (
+    is_refused = result.returncode == 1 and "no recovery is waiting" in result.stderr
+    return not latest or latest["version"] < served["version"] or not is_refused, (
         f"latest was {served['version']} before the restart, and is {latest and latest['version']} without "
         f"regions b and c; {describe_result('waive', result)}"
     )

@@ -1,5 +1,8 @@
 package org.nareva.simulation;
 
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.LongStream;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -24,17 +27,19 @@ class RestoreSimulationTest {
     federation = new Federation(directory.resolve("federation"), List.of(Roster.MIN_REGION_SITES));
   }
 
-  /** A schedule verifies about 10,000 real signatures, so it counts as 10 of the other kinds. */
   @Test
-  void noRestoreReusesNumberOrServesOlderLatest() throws InterruptedException {
-    long scheduleCount = Long.getLong("simulation.schedules", 200) / 10;
-    Map<String, Long> counters = new TreeMap<>();
+  void noRestoreReusesNumberOrServesOlderLatest() {
+    long scheduleCount = Long.getLong("simulation.schedules", 200);
+    Map<String, Long> counters = new ConcurrentSkipListMap<>();
 
-    for (long seed = 0; seed < scheduleCount; seed++) {
-      var schedule = new RestoreSchedule(seed, federation, null);
-      assertThat(schedule.runSchedule()).as("seed %d", seed).isEmpty();
-      schedule.counters.forEach((name, count) -> counters.merge(name, count, Long::sum));
-    }
+    LongStream.range(0, scheduleCount)
+        .parallel()
+        .forEach(
+            seed -> {
+              var schedule = new RestoreSchedule(seed, federation, null);
+              assertThat(assertDoesNotThrow(schedule::runSchedule)).as("seed %d", seed).isEmpty();
+              schedule.counters.forEach((name, count) -> counters.merge(name, count, Long::sum));
+            });
 
     System.out.println(scheduleCount + " schedules: " + counters);
     assertThat(counters)

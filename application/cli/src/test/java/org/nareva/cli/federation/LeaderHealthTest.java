@@ -94,6 +94,25 @@ class LeaderHealthTest {
 
   @Test
   void restartedLeaderThatIsCutFromOneRegionServes() throws Exception {
+    restartWithLeaderCutFromOneRegion(() -> {});
+
+    assertThat(federation.getLatestVersion().getNumber()).isZero();
+  }
+
+  /** That region may have the only copy of a file which the recovery needs. */
+  @Test
+  void recoveringLeaderThatIsCutFromOneRegionIsReplaced() throws Exception {
+    // No replica gets an epoch, so the leader keeps recovering.
+    String firstLeaderId =
+        restartWithLeaderCutFromOneRegion(() -> federation.isMethodBlocked = "ClaimEpoch"::equals);
+
+    waitUntil(() -> transfers.contains(new Transfer(firstLeaderId, LeaderStep.RECOVERY)));
+    federation.isMethodBlocked = _ -> false;
+    assertThat(federation.getLatestVersion().getNumber()).isZero();
+  }
+
+  /** Runs {@code injector} while the national group is down, and returns its next leader's id. */
+  private String restartWithLeaderCutFromOneRegion(Runnable injector) throws Exception {
     createFederation(List.of(8, 8, 8), 1, InProcessFederation.DIMENSION);
     federation.startNodes();
     waitUntil(() -> federation.getAggregator("national-0").getStatus().getReady());
@@ -109,11 +128,11 @@ class LeaderHealthTest {
             first.role() == Role.NATIONAL
                 && first.id().equals(leaderId.getNow(first.id()))
                 && second.id().equals("region-0-replica-0");
+    injector.run();
     for (Member replica : nationals) {
       federation.startNode(replica.id());
     }
-
-    assertThat(federation.getLatestVersion().getNumber()).isZero();
+    return leaderId.get();
   }
 
   @Test

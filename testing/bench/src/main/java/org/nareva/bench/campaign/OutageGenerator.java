@@ -12,7 +12,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class OutageGenerator {
   private static final int OUTAGE_ROUND = 2;
-  private static final int KIND_COUNT = 5;
+  private static final int KIND_COUNT = 8;
 
   private final Sampler sampler;
   private final ObjectNode root = JsonMapper.shared().createObjectNode();
@@ -44,7 +44,10 @@ final class OutageGenerator {
       case 1 -> addTierRestart();
       case 2 -> addRestore();
       case 3 -> addPartition();
-      default -> addSlowLeader();
+      case 4 -> addSlowLeader();
+      case 5 -> addRegionLoss();
+      case 6 -> addMajorityRestart();
+      default -> addSiteOutage();
     }
     if (isRegionLeftDown) {
       root.putObject("expect")
@@ -56,7 +59,7 @@ final class OutageGenerator {
     return root;
   }
 
-  /** Outlasts the 30 s within which the national tier must stop issuing specs. */
+  /** Outlasts the deadline, so that a round opens during the outage. */
   private void addLongOutage() {
     root.put("rounds", 9);
     double delay = sampler.drawDouble(0, 8);
@@ -128,6 +131,50 @@ final class OutageGenerator {
       default ->
           addFault("slow_link", leader, drawTrigger()).put("mbit_s", sampler.drawDouble(0.16, 2));
     }
+  }
+
+  /** One or two regions die or are cut off at any step. Each returns, or flaps and then returns. */
+  private void addRegionLoss() {
+    for (int offset = sampler.drawInt(0, 1); offset >= 0; offset--) {
+      String action = sampler.drawElement(List.of("kill", "pause", "isolate", "partition"));
+      ObjectNode fault =
+          addFault(action, formatRegion((region + offset) % regionCount, "all"), drawRegionalTrigger());
+      if (action.equals("partition")) {
+        fault.putArray("from").add("national:all");
+      }
+      if (sampler.drawBoolean(0.5)) {
+        fault.put("duration_s", sampler.drawDouble(0, 25));
+      } else {
+        root.put("rounds", 7);
+        fault.put("duration_s", sampler.drawDouble(3, 9));
+        fault.putObject("repeat").put("count", 3).put("interval_s", sampler.drawDouble(0, 6));
+      }
+    }
+  }
+
+  /** A whole group crashes, and one of its replicas stays down. */
+  private void addMajorityRestart() {
+    boolean isNational = sampler.drawBoolean(0.5);
+    String group = isNational ? "national:" : formatRegion(region, "");
+    ObjectNode when = isNational ? drawTrigger() : drawRegionalTrigger();
+    addFault("kill", group + sampler.drawElement(List.of("leader", "follower")), when);
+    addFault("kill", group + "all", when).put("duration_s", sampler.drawDouble(0, 5));
+  }
+
+  /** A third of all sites go offline, and return at one instant. */
+  private void addSiteOutage() {
+    root.putArray("regions").add(15).add(18).add(13);
+    addFault(sampler.drawElement(List.of("kill", "pause", "isolate")), "sites:0.33", drawTrigger())
+        .put("duration_s", sampler.drawDouble(0, 20));
+  }
+
+  private ObjectNode drawRegionalTrigger() {
+    return switch (sampler.drawInt(0, 3)) {
+      case 0 -> root.objectNode().put("uploading", sampler.drawInt(1, 9));
+      case 1 -> root.objectNode().put("accepted", sampler.drawInt(1, 9));
+      case 2 -> root.objectNode().put("phase", "sealed");
+      default -> drawTrigger();
+    };
   }
 
   private void leaveRegionDown(ObjectNode when) {

@@ -63,6 +63,8 @@ class WorkloadGeneratorTest {
         .contains(Fault.Action.values());
     assertThat(faults)
         .anyMatch(fault -> fault.action() == Fault.Action.KILL && fault.duration() == null)
+        .anyMatch(fault -> fault.repetition().count() > 1)
+        .anyMatch(fault -> fault.target().format().equals("sites:0.33"))
         .anyMatch(fault -> fault.options().oldBackup());
     assertThat(faults.stream().map(fault -> fault.options().port())).contains("api", "raft");
   }
