@@ -12,3 +12,20 @@ intervals took the records as independent.
 
 The sampling variance is multiplied by the size-weighted mean of the records for each patient, which the histogram rounds already give. That bounds any correlation within a patient.
 Below a mean of 1.5 the totals are ignored, so tables of one row for each patient keep their margins. The AUC and the curve keep the clipped weighting, and the manual says so.
+
+## The limit follows the measured patient size
+
+That left a wrong answer. Where patients of 12 records hold half of the records and only they are ranked well, the AUC is 0.630, and a fixed limit of 4 reported a value outside its own interval.
+No bounded release gives every patient full weight, so the fix has two parts: a limit that fits the data, and a result that states it.
+
+With `p` the size-weighted mean record count, a limit of `K` removes the share `E[(1 - K/n)+]` of the records under the size-weighted distribution. Since `(1 - K/n) / n` is at most `1 / (4K)`, that is at most `p / (4K)`
+for any distribution, apart from the room that a clipped patient's excess takes. `p` is in the public model, so the sensitivity is unchanged: `PatientSum` still clips to 1.
+
+| Limit | Most records omitted | Noise against a limit of 4, at `p` = 2.3 and 6.5 |
+| --- | --- | --- |
+| 4 | No bound | 1, 1 |
+| `2p` (kept) | 1/8 | 1.25, 3.25 |
+| `4p` | 1/16 | 2.5, 6.5 |
+
+These are on paper. A weight of `min(1, K/n)` would give a simpler estimand, but also scales down the patients whose records fall in different bins, which the norm leaves alone.
+A histogram round has no `p` at the sites, and keeps 4. `record_limit` in the result says which applied.

@@ -1,5 +1,7 @@
 package org.nareva.cli.model;
 
+import org.nareva.model.patient.EvaluationQuery;
+import java.util.Objects;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -63,6 +65,9 @@ final class ModelReportCommand extends VersionCommand {
               formatEstimate(bin.observedRate())));
     }
     Output.printTable(out, bins);
+    out.printf(
+        "%nIn the AUC and this curve, one patient counts as at most about %d similar records.%n",
+        Objects.requireNonNullElse(evaluation.recordLimit(), EvaluationQuery.MIN_RECORD_LIMIT));
     return ExitCode.OK;
   }
 

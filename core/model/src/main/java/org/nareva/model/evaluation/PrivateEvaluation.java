@@ -1,5 +1,6 @@
 package org.nareva.model.evaluation;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -21,8 +22,13 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param gradientRoundsSince how many rounds have changed the weights since they were evaluated
  * @param groups all held-out records, and then each subgroup
+ * @param recordLimit the most records of one patient, with one label and in one bin, that have full
+ *     weight in the AUC and the calibration curve; null in mechanisms 3 to 5, whose limit is 4
  */
-public record PrivateEvaluation(long gradientRoundsSince, List<Group> groups) {
+public record PrivateEvaluation(
+    long gradientRoundsSince,
+    List<Group> groups,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer recordLimit) {
   private static final String METADATA_KEY = "evaluation";
   private static final double MAX_CALIBRATION_RATIO = 1.25;
   private static final JsonMapper JSON =
@@ -43,6 +49,10 @@ public record PrivateEvaluation(long gradientRoundsSince, List<Group> groups) {
 
   /** The records whose predicted probability is in [lowerBound, upperBound). */
   public record Bin(float lowerBound, float upperBound, Estimate observedRate) {}
+
+  public PrivateEvaluation(long gradientRoundsSince, List<Group> groups) {
+    this(gradientRoundsSince, groups, null);
+  }
 
   public static Optional<PrivateEvaluation> find(Map<String, String> metadata)
       throws InvalidTensorFileException {

@@ -34,14 +34,20 @@ public final class EvaluationQuery {
   private static final int SQUARED_ERRORS = 3;
   private static final int TOTAL_COUNT = 4;
 
-  /** The unit of the excess, in the histograms' units. It holds about 25 records of a patient. */
+  /** The unit of the excess, in the histograms' units. It holds about 6 times the record limit. */
   private static final double EXCESS_SCALE = 8;
 
   /** Below this patient size too few patients are clipped to outweigh the noise of the excess. */
   private static final double MIN_EXCESS_PATIENT_SIZE = 1.5;
 
-  /** Clipping limits a patient who matches each subgroup column to this count in one bin. */
-  private static final double MAX_RECORD_COUNT = 4;
+  /** The record limit until the patient size is measured, and in mechanisms 3 to 5. */
+  public static final int MIN_RECORD_LIMIT = 4;
+
+  /**
+   * A limit of k times the patient size omits at most 1 / (4 k) of the records, whatever the
+   * distribution of the patients' record counts.
+   */
+  private static final double RECORD_LIMIT_FACTOR = 2;
 
   /** In noise deviations. Below it, a ratio is too far from Gaussian for its interval. */
   private static final double MIN_DENOMINATOR = 5;
@@ -51,14 +57,29 @@ public final class EvaluationQuery {
   /** Keeps residuals far from subnormal numbers, with which a model could slow a site down. */
   private static final double MAX_LOGIT = 30;
 
+  private final EvaluationSettings settings;
   private final List<String> groupNames;
-  private final double heldOutFraction;
+
+  /** Clipping limits a patient who matches each subgroup column to this count in one bin. */
+  private final int recordLimit;
+
   private final double clipNorm;
 
   public EvaluationQuery(EvaluationSettings settings) {
+    this(settings, MIN_RECORD_LIMIT);
+  }
+
+  private EvaluationQuery(EvaluationSettings settings, int recordLimit) {
+    this.settings = settings;
+    this.recordLimit = recordLimit;
     groupNames = settings.listGroupNames();
-    heldOutFraction = settings.heldOutFraction();
-    clipNorm = MAX_RECORD_COUNT * Math.sqrt(1.0 + settings.subgroups().size());
+    clipNorm = recordLimit * Math.sqrt(1.0 + settings.subgroups().size());
+  }
+
+  /** Returns the query of a round whose model has the public {@code patientSize}. */
+  EvaluationQuery withPatientSize(double patientSize) {
+    return new EvaluationQuery(
+        settings, Math.max(MIN_RECORD_LIMIT, (int) Math.ceil(RECORD_LIMIT_FACTOR * patientSize)));
   }
 
   /** Gives the same bits on every JVM, as the proof of sensitivity and audits require. */
@@ -112,6 +133,7 @@ public final class EvaluationQuery {
 
   /** Predicts whether a round with {@code noise}, in clip norms, would give the overall AUC. */
   public boolean isInformative(double trainingRecordCount, double baseRate, double noise) {
+    double heldOutFraction = settings.heldOutFraction();
     double recordCount = trainingRecordCount * heldOutFraction / (1 - heldOutFraction);
     double minorityCount = recordCount * Math.min(baseRate, 1 - baseRate);
     return Evaluation.NORMAL_QUANTILE * clipNorm * noise * Math.sqrt(BIN_COUNT / 2.0)
@@ -126,7 +148,8 @@ public final class EvaluationQuery {
    */
   PrivateEvaluation estimateQuality(double[] sums, double noise, double patientSize) {
     if (patientSize < MIN_EXCESS_PATIENT_SIZE) {
-      return estimateFromHistograms(sums, noise, /* isMechanism3= */ false);
+      return new PrivateEvaluation(
+          0, estimateFromHistograms(sums, noise, /* isMechanism3= */ false).groups(), recordLimit);
     }
     double variance = clipNorm * clipNorm * noise * noise;
     List<PrivateEvaluation.Group> groups = new ArrayList<>();
@@ -140,7 +163,7 @@ public final class EvaluationQuery {
           estimateWithExcess(
               name, extractCounts(sums, groups.size()), excess, variance, patientSize));
     }
-    return new PrivateEvaluation(0, groups);
+    return new PrivateEvaluation(0, groups, recordLimit);
   }
 
   /**

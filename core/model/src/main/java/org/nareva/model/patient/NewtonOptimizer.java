@@ -120,13 +120,13 @@ public final class NewtonOptimizer {
       if (isTrained) {
         ModelWeights.adoptModel(encoding, state, start.values(), startMap);
       }
-      return createCheckpoint(encoding, state, isEvaluated ? evaluateWeights(encoding, 1) : null);
+      return createCheckpoint(encoding, state, isEvaluated ? evaluateWeights(encoding, /* isNewtonRound= */ false, 1) : null);
     }
     if (!isTrained) {
       start.values()[0] = (float) (baseLogit / EncodedRecord.INTERCEPT_VALUE);
     }
     Map<String, String> metadata = new HashMap<>(startMap.toMetadata());
-    PrivateEvaluation evaluation = isEvaluated ? evaluateWeights(encoding, 0) : null;
+    PrivateEvaluation evaluation = isEvaluated ? evaluateWeights(encoding, /* isNewtonRound= */ false, 0) : null;
     if (evaluation != null) {
       metadata.putAll(evaluation.toMetadata());
     }
@@ -153,28 +153,32 @@ public final class NewtonOptimizer {
     FeatureEncoding encoding = FeatureEncoding.readFrom(previous, layout);
     NewtonState state = NewtonState.readFrom(previous, encoding);
     // The plan's last round keeps the weights, so that the final model has its own evaluation.
-    PrivateEvaluation evaluation = evaluateWeights(encoding, 0);
+    PrivateEvaluation evaluation = evaluateWeights(encoding, /* isNewtonRound= */ true, 0);
     if (remainingRounds > 0
         || state.stepCount == 0
         || evaluation == null
         || evaluation.groups().getFirst().auc() == null) {
       new NewtonStep(encoding, state).apply(aggregate, unit, noise);
       ModelWeights.pruneRareWeights(encoding, state);
-      evaluation = state.stepCount == 1 ? null : evaluateWeights(encoding, 1);
+      evaluation = state.stepCount == 1 ? null : evaluateWeights(encoding, /* isNewtonRound= */ true, 1);
     }
     return createCheckpoint(encoding, state, evaluation);
   }
 
+  /** Only in a Newton round do sites know {@code encoding}, and with it the patient size. */
   private @Nullable PrivateEvaluation evaluateWeights(
-      FeatureEncoding encoding, int laterStepCount) {
+      FeatureEncoding encoding, boolean isNewtonRound, int laterStepCount) {
     EvaluationQuery query = layout.findEvaluation().orElse(null);
     if (query == null) {
       return null;
     }
     double[] sums = new double[query.getLength()];
     Arrays.setAll(sums, index -> unit * aggregate[layout.evaluationStart + index]);
-    return new PrivateEvaluation(
-        laterStepCount, query.estimateQuality(sums, noise, encoding.totals.patientSize()).groups());
+    double patientSize = encoding.totals.patientSize();
+    PrivateEvaluation evaluation =
+        (isNewtonRound ? query.withPatientSize(patientSize) : query)
+            .estimateQuality(sums, noise, patientSize);
+    return new PrivateEvaluation(laterStepCount, evaluation.groups(), evaluation.recordLimit());
   }
 
   private Checkpoint createCheckpoint(

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.model.ModelFile;
 import org.nareva.model.evaluation.Evaluation;
 import org.nareva.model.evaluation.PrivateEvaluation;
@@ -93,7 +92,7 @@ class EvaluationQueryTest {
   @Test
   void intervalsCoverTheRatesOfPatientsWithManyRecords() throws IOException {
     var random = new Random(1);
-    var query = new EvaluationQuery(SETTINGS);
+    var query = new EvaluationQuery(SETTINGS).withPatientSize((19 + 144) / 31.0);
     var record = new EncodedRecord(1);
     record.setEvaluationGroups(1);
     double expectedRate = (19 * 0.1 + 12 * 0.5) / 31;
@@ -122,9 +121,8 @@ class EvaluationQueryTest {
 
   /** The score separates the labels only among patients of 12 records, who have half of them. */
   @Test
-  @ExpectedToFail(value = "the excess has no scores", withExceptions = AssertionError.class)
   void aucGivesFullWeightToPatientsWithManyRecords() throws IOException {
-    var query = new EvaluationQuery(SETTINGS);
+    var query = new EvaluationQuery(SETTINGS).withPatientSize(6.5);
     var sum = new HeldOutSum(query, 0);
     var record = new EncodedRecord(1);
     record.setEvaluationGroups(1);

@@ -57,6 +57,7 @@ class NewtonOptimizerTest {
   @TempDir Path directory;
   private final Random random = new Random(1);
   private final List<Double> logits = new ArrayList<>();
+  private int recordsPerPatient = 1;
   private RecordSchema schema;
   private EncodedRecords records;
 
@@ -178,6 +179,23 @@ class NewtonOptimizerTest {
         .isEmpty();
   }
 
+  @Test
+  void sitesAndServerUseTheRecordLimitOfTheMeasuredPatientSize() throws IOException {
+    recordsPerPatient = 6;
+    createNumbers(139, 4);
+
+    PrivateEvaluation evaluation =
+        PrivateEvaluation.find(trainModel(6).weights().metadata()).orElseThrow();
+
+    long heldOutCount =
+        IntStream.range(0, 30_000)
+            .filter(id -> EvaluationSettings.DEFAULT.isHeldOut(Integer.toString(id / 6)))
+            .count();
+    assertThat(evaluation.recordLimit()).isBetween(10, 16);
+    assertThat((double) evaluation.groups().getFirst().recordCount() / (SITE_COUNT * heldOutCount))
+        .isCloseTo(1, within(0.1));
+  }
+
   /** The first factor scales the intercept, and the second the other weights. */
   @ParameterizedTest
   @CsvSource({"0.6, 1", "1, 5"})
@@ -276,7 +294,7 @@ class NewtonOptimizerTest {
       Row row = generator.apply(id);
       logits.add(row.logit);
       boolean isPositive = random.nextDouble() < EncodedRecord.computeProbability(row.logit);
-      text.append(id).append(isPositive ? ",1," : ",0,").append(row.cells).append('\n');
+      text.append(id / recordsPerPatient).append(isPositive ? ",1," : ",0,").append(row.cells).append('\n');
     }
     Path file = Files.writeString(directory.resolve("records.csv"), text);
     records =
