@@ -1,16 +1,16 @@
 package org.nareva.cli.model;
 
-import org.nareva.model.patient.EvaluationQuery;
-import java.util.Objects;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nareva.cli.common.Output;
 import org.nareva.model.evaluation.PrivateEvaluation;
 import org.nareva.model.evaluation.PrivateEvaluation.Estimate;
+import org.nareva.model.patient.EvaluationQuery;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;

@@ -120,13 +120,17 @@ public final class NewtonOptimizer {
       if (isTrained) {
         ModelWeights.adoptModel(encoding, state, start.values(), startMap);
       }
-      return createCheckpoint(encoding, state, isEvaluated ? evaluateWeights(encoding, /* isNewtonRound= */ false, 1) : null);
+      return createCheckpoint(
+          encoding,
+          state,
+          isEvaluated ? evaluateWeights(encoding, /* isNewtonRound= */ false, 1) : null);
     }
     if (!isTrained) {
       start.values()[0] = (float) (baseLogit / EncodedRecord.INTERCEPT_VALUE);
     }
     Map<String, String> metadata = new HashMap<>(startMap.toMetadata());
-    PrivateEvaluation evaluation = isEvaluated ? evaluateWeights(encoding, /* isNewtonRound= */ false, 0) : null;
+    PrivateEvaluation evaluation =
+        isEvaluated ? evaluateWeights(encoding, /* isNewtonRound= */ false, 0) : null;
     if (evaluation != null) {
       metadata.putAll(evaluation.toMetadata());
     }
@@ -160,7 +164,8 @@ public final class NewtonOptimizer {
         || evaluation.groups().getFirst().auc() == null) {
       new NewtonStep(encoding, state).apply(aggregate, unit, noise);
       ModelWeights.pruneRareWeights(encoding, state);
-      evaluation = state.stepCount == 1 ? null : evaluateWeights(encoding, /* isNewtonRound= */ true, 1);
+      evaluation =
+          state.stepCount == 1 ? null : evaluateWeights(encoding, /* isNewtonRound= */ true, 1);
     }
     return createCheckpoint(encoding, state, evaluation);
   }

@@ -88,7 +88,9 @@ public final class PatientTrainer implements Trainer {
     HeldOutSum evaluation =
         layout
             .findEvaluation()
-            .map(found -> encoding == null ? found : found.withPatientSize(encoding.totals.patientSize()))
+            .map(
+                found ->
+                    encoding == null ? found : found.withPatientSize(encoding.totals.patientSize()))
             .map(found -> new HeldOutSum(found, layout.evaluationStart))
             .orElse(null);
     FeatureMap featureMap = FeatureMap.fromModel(model, layout.schema);

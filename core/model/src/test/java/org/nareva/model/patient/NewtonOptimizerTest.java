@@ -294,7 +294,10 @@ class NewtonOptimizerTest {
       Row row = generator.apply(id);
       logits.add(row.logit);
       boolean isPositive = random.nextDouble() < EncodedRecord.computeProbability(row.logit);
-      text.append(id / recordsPerPatient).append(isPositive ? ",1," : ",0,").append(row.cells).append('\n');
+      text.append(id / recordsPerPatient)
+          .append(isPositive ? ",1," : ",0,")
+          .append(row.cells)
+          .append('\n');
     }
     Path file = Files.writeString(directory.resolve("records.csv"), text);
     records =
