@@ -248,6 +248,20 @@ class FederationStatusTest {
   }
 
   @Test
+  void emptyHolderIsNamedAlthoughTheLeaderGetsNoAnswerFromIt() {
+    holders.put("keyholder-6", KeyHolderStatus.newBuilder().setIsEmpty(true).build());
+    ReplicaStatus.Builder leader = createLeader(Phase.PHASE_ENDED);
+    leader.getDetailsBuilder().addUnreachableHolders("keyholder-6");
+    replicas.put("national-0", leader.build());
+
+    assertThat(createStatus().problems())
+        .map(Problem::summary)
+        .contains(
+            "No checkpoint is stored at 1 key holder: keyholder-6.",
+            "The national leader gets no answer from 1 key holder: keyholder-6.");
+  }
+
+  @Test
   void onlyReplicaOfGroupIsNeverSafe() {
     assertThat(createStatus().groups().getLast().replicas())
         .map(Replica::safeToRestart)

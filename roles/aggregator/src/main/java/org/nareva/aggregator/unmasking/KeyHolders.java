@@ -201,7 +201,8 @@ public final class KeyHolders implements AutoCloseable {
       calls.put(
           holder.id(),
           CompletableFuture.supplyAsync(
-              () -> call(holder, timeout, stub -> stub.getStatus(request)),
+              // A channel keeps its last failure until it reconnects to a restarted holder.
+              () -> call(holder, timeout, stub -> stub.withWaitForReady().getStatus(request)),
               Thread::startVirtualThread));
     }
     return CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new))

@@ -140,9 +140,7 @@ final class ProblemFinder {
         "key holder",
         "A round needs %d. Repair the data directory of each.".formatted(Roster.KEY_THRESHOLD));
     Set<String> emptyIds =
-        Sets.difference(
-            Maps.filterValues(replies.holders(), KeyHolderStatus::getIsEmpty).keySet(),
-            Set.copyOf(replies.listUnreachableHolderIds()));
+        Maps.filterValues(replies.holders(), KeyHolderStatus::getIsEmpty).keySet();
     addProblem(
         lacksHolders ? CRITICAL : WARNING,
         emptyIds.stream().sorted(),
@@ -152,9 +150,8 @@ final class ProblemFinder {
             .formatted(Roster.KEY_THRESHOLD));
     addProblem(
         lacksHolders ? CRITICAL : WARNING,
-        Sets.difference(replies.getCurrentHolders().keySet(), replies.getUsableHolders().keySet())
-            .stream()
-            .filter(id -> !emptyIds.contains(id) && !failedDiskIds.contains(id))
+        replies.listUnreachableHolderIds().stream()
+            .filter(id -> replies.getCurrentHolders().containsKey(id) && !failedDiskIds.contains(id))
             .sorted(),
         "The national leader gets no answer from",
         "key holder",
