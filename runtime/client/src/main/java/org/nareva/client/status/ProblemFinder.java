@@ -151,7 +151,8 @@ final class ProblemFinder {
     addProblem(
         lacksHolders ? CRITICAL : WARNING,
         replies.listUnreachableHolderIds().stream()
-            .filter(id -> replies.getCurrentHolders().containsKey(id) && !failedDiskIds.contains(id))
+            .filter(
+                id -> replies.getCurrentHolders().containsKey(id) && !failedDiskIds.contains(id))
             .sorted(),
         "The national leader gets no answer from",
         "key holder",
