@@ -13,6 +13,11 @@ public enum ColumnType {
   /** Copied without a check. */
   TEXT;
 
+  /** Returns whether a list's items keep their meaning once they are separated by spaces. */
+  boolean allowsLists() {
+    return this == CATEGORY || this == CODE_LIST || this == TEXT;
+  }
+
   @JsonValue
   @Override
   public String toString() {

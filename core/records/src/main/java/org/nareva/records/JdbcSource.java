@@ -7,8 +7,10 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Types;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ final class JdbcSource implements RowSource {
 
   private final RecordsInput.Query query;
   private final List<String> names = new ArrayList<>();
+  private final BitSet listFields = new BitSet();
   private final Connection connection;
   private final ResultSet rows;
   private long rowNumber;
@@ -46,6 +49,7 @@ final class JdbcSource implements RowSource {
       rows = statement.executeQuery(query.sql());
       for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {
         names.add(rows.getMetaData().getColumnLabel(column));
+        listFields.set(column - 1, rows.getMetaData().getColumnType(column) == Types.ARRAY);
       }
     } catch (SQLException e) {
       close();
@@ -56,6 +60,11 @@ final class JdbcSource implements RowSource {
   @Override
   public List<String> getNames() {
     return names;
+  }
+
+  @Override
+  public boolean isList(int fieldIndex) {
+    return listFields.get(fieldIndex);
   }
 
   @Override

@@ -1,7 +1,9 @@
 package org.nareva.records;
 
 import dev.hardwood.InputFile;
+import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.row.PqList;
@@ -11,10 +13,18 @@ import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a Parquet file. A list becomes its items, separated by spaces. */
 final class ParquetSource implements RowSource {
+  private static final List<CompressionCodec> SUPPORTED_CODECS =
+      List.of(
+          CompressionCodec.SNAPPY,
+          CompressionCodec.ZSTD,
+          CompressionCodec.GZIP,
+          CompressionCodec.UNCOMPRESSED);
+
   private final Path path;
   private final ParquetFileReader file;
   private final List<SchemaNode> nodes;
@@ -29,6 +39,19 @@ final class ParquetSource implements RowSource {
     } catch (IOException | RuntimeException e) {
       throw createError(e);
     }
+    Optional<CompressionCodec> unsupportedCodec =
+        file.getFileMetaData().rowGroups().stream()
+            .flatMap(group -> group.columns().stream())
+            .map(column -> column.metaData().codec())
+            .filter(codec -> !SUPPORTED_CODECS.contains(codec))
+            .findFirst();
+    if (unsupportedCodec.isPresent()) {
+      file.close();
+      throw new InvalidRecordsException(
+          path,
+          "the Parquet file is compressed with %s; export it with one of %s"
+              .formatted(unsupportedCodec.get(), SUPPORTED_CODECS));
+    }
     nodes = file.getFileSchema().getRootNode().children();
     names = nodes.stream().map(SchemaNode::name).toList();
   }
@@ -36,6 +59,13 @@ final class ParquetSource implements RowSource {
   @Override
   public List<String> getNames() {
     return names;
+  }
+
+  @Override
+  public boolean isList(int fieldIndex) {
+    SchemaNode node = nodes.get(fieldIndex);
+    return node.repetitionType() == RepetitionType.REPEATED
+        || (node instanceof SchemaNode.GroupNode group && group.isList());
   }
 
   @Override

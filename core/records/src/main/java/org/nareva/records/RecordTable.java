@@ -2,7 +2,6 @@ package org.nareva.records;
 
 import java.io.BufferedInputStream;
 import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -12,8 +11,6 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 import org.nareva.records.RowSource.Row;
 import org.nareva.records.SkippedRow.Kind;
@@ -86,6 +83,11 @@ final class RecordTable implements Closeable {
         if (names.indexOf(name) != names.lastIndexOf(name)) {
           throw new InvalidCellException("the header has it twice");
         }
+        if (source.isList(names.indexOf(name)) && !column.type().allowsLists()) {
+          throw new InvalidCellException(
+              "it holds lists, but a column of type %s needs one value in each cell"
+                  .formatted(column.type()));
+        }
         columns.add(
             new TypedColumn(
                 column,
@@ -144,20 +146,12 @@ final class RecordTable implements Closeable {
         return new ParquetSource(path);
       }
       var lines =
-          new LineReader(magic.startsWith("\u001f\u008b") ? new GZIPInputStream(input) : input);
+          new LineReader(magic.startsWith("\u001f\u008b") ? new GzipInput(path, input) : input);
       return new CsvSource(path.toString(), lines, declaration, columns, mode == ReadMode.ATTENDED);
-    } catch (EOFException | ZipException e) {
-      input.close();
-      throw createGzipError(path.toString(), e);
     } catch (IOException | RuntimeException e) {
       input.close();
       throw e;
     }
-  }
-
-  private static InvalidRecordsException createGzipError(String name, IOException cause) {
-    return new InvalidRecordsException(
-        name, "the gzip file is incomplete or damaged: " + cause.getMessage());
   }
 
   List<String> getNames() {
@@ -179,7 +173,7 @@ final class RecordTable implements Closeable {
   void visitRows(RowVisitor visitor, Consumer<SkippedRow> skippedRows, CsvSummary summary)
       throws IOException {
     long ambiguousLine = 0;
-    for (Row row = readRow(); row != null; row = readRow()) {
+    for (Row row = source.readRow(); row != null; row = source.readRow()) {
       if (row.error() != null) {
         rejectRow(new SkippedRow(row.line(), Kind.MALFORMED, null, row.error()), skippedRows);
       } else if (source.isTyped() || hasNumber(row) || !handleHeader(row, skippedRows)) {
@@ -199,14 +193,6 @@ final class RecordTable implements Closeable {
   @Override
   public void close() throws IOException {
     source.close();
-  }
-
-  private @Nullable Row readRow() throws IOException {
-    try {
-      return source.readRow();
-    } catch (EOFException | ZipException e) {
-      throw createGzipError(inputName, e);
-    }
   }
 
   private void rejectRow(SkippedRow row, Consumer<SkippedRow> skippedRows)

@@ -43,6 +43,11 @@ interface RowSource extends Closeable {
     return true;
   }
 
+  /** Returns whether the source declares that field as a list, whatever its rows hold. */
+  default boolean isList(int fieldIndex) {
+    return false;
+  }
+
   /** Returns the elements of {@code columns} that are not among {@code names}. */
   static List<String> listMissingColumns(List<String> names, List<String> columns) {
     List<String> normalized = names.stream().map(CellText::normalizeColumnName).toList();

@@ -82,6 +82,13 @@ class PostgresImportTest {
   }
 
   @Test
+  void rejectsAnArrayInANumericColumn() {
+    String sql = "SELECT 1 mrn, 'a' ward, ARRAY[1, 234] stay, '' dx, 1 AS label";
+    assertThatThrownBy(() -> importQuery(sql, PASSWORD))
+        .hasMessageContaining("column \"stay\": it holds lists");
+  }
+
+  @Test
   void cannotWrite() {
     assertThatThrownBy(() -> importQuery("CREATE TABLE stays (mrn int)", PASSWORD))
         .hasMessageContaining("read-only");

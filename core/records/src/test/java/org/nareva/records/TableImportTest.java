@@ -2,14 +2,13 @@ package org.nareva.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -224,19 +223,56 @@ class TableImportTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the JDK ignores an incomplete header after a member",
-      withExceptions = MultipleFailuresError.class)
-  void rejectsGzipThatEndsInTheHeaderOfALaterMember() throws IOException {
-    Path file = directory.resolve("export.gz");
-    try (var output = new GZIPOutputStream(Files.newOutputStream(file))) {
-      output.write("mrn,ward,stay,dx,label\n1,a,2,,1\n".getBytes(StandardCharsets.UTF_8));
+  void rejectsGzipThatEndsAnywhereInALaterMember() throws IOException {
+    var members = new ByteArrayOutputStream();
+    members.write(compressText("mrn,ward,stay,dx,label\n1,a,2,,1\n"));
+    int firstSize = members.size();
+    members.write(compressText("2,a,3,,0\n"));
+    Path file = Files.write(directory.resolve("export.gz"), members.toByteArray());
+    assertThat(readRows(importFile(file, Declaration.NONE))).hasSize(2);
+
+    for (int size = firstSize + 1; size < members.size(); size++) {
+      Files.write(file, Arrays.copyOf(members.toByteArray(), size));
+      assertThatThrownBy(() -> importFile(file, Declaration.NONE))
+          .isInstanceOf(InvalidRecordsException.class)
+          .hasMessageContaining("gzip file is incomplete or damaged")
+          .hasMessageNotContaining("null");
     }
-    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 5), StandardOpenOption.APPEND);
+  }
 
-    Throwable failure = catchThrowable(() -> importFile(file, Declaration.NONE));
+  @ParameterizedTest
+  @CsvSource({"8, CRC32", "1, size"})
+  void namesTheDamagedFieldOfAGzipTrailer(int offsetFromEnd, String expected) throws IOException {
+    byte[] bytes = compressText("mrn,ward,stay,dx,label\n1,a,2,,1\n");
+    bytes[bytes.length - offsetFromEnd] ^= 1;
+    Path file = Files.write(directory.resolve("export.gz"), bytes);
 
-    assertSoftly(softly -> softly.assertThat(failure).isInstanceOf(InvalidRecordsException.class));
+    assertThatThrownBy(() -> importFile(file, Declaration.NONE))
+        .isInstanceOf(InvalidRecordsException.class)
+        .hasMessageContainingAll("gzip file is incomplete or damaged", expected);
+  }
+
+  /** pyarrow wrote the files. The column stay of the last one has the cell [1, 234]. */
+  @ParameterizedTest
+  @CsvSource({
+    "lz4, compressed with LZ4_RAW; export it with",
+    "brotli, compressed with BROTLI; export it with",
+    "numeric-list, column \"stay\": it holds lists"
+  })
+  void namesTheCauseOfAnUnreadableParquetFile(String name, String expected) {
+    Path file = Path.of("src/test/resources", name + ".parquet");
+
+    assertThatThrownBy(() -> importFile(file, Declaration.NONE))
+        .isInstanceOf(InvalidRecordsException.class)
+        .hasMessageContaining(expected);
+  }
+
+  private static byte[] compressText(String text) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var output = new GZIPOutputStream(bytes)) {
+      output.write(text.getBytes(StandardCharsets.UTF_8));
+    }
+    return bytes.toByteArray();
   }
 
   static List<String> readRows(Snapshot snapshot) throws IOException {
