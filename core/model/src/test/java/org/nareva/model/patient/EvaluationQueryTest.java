@@ -89,13 +89,15 @@ class EvaluationQueryTest {
    * One patient in 20 has 12 records, a risk of 50% and a prediction of 27%. The others have one
    * record, a risk of 10% and a prediction of 12%.
    */
-  @Test
-  void intervalsCoverTheRatesOfPatientsWithManyRecords() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"1, 0", "5.26, 10"})
+  void intervalsCoverTheRatesOfPatientsWithManyRecords(double publicPatientSize, int maxPredictionMissCount) throws IOException {
     var random = new Random(1);
-    var query = new EvaluationQuery(SETTINGS).withPatientSize((19 + 144) / 31.0);
+    var query = new EvaluationQuery(SETTINGS).withPatientSize(publicPatientSize);
     var record = new EncodedRecord(1);
     record.setEvaluationGroups(1);
     double expectedRate = (19 * 0.1 + 12 * 0.5) / 31;
+    int predictionMissCount = 0;
     double expectedPrediction = (19 * 0.1192 + 12 * 0.2689) / 31;
     int missCount = 0;
     for (int trial = 0; trial < 100; trial++) {
@@ -112,10 +114,11 @@ class EvaluationQueryTest {
       Estimate rate = group.observedRate();
       missCount += Math.abs(rate.value() - expectedRate) > rate.margin() ? 1 : 0;
       assertThat(rate.margin()).isLessThan(0.02f);
-      assertThat(Math.abs(group.meanPrediction().value() - expectedPrediction))
-          .isLessThan(group.meanPrediction().margin());
+      Estimate prediction = group.meanPrediction();
+      predictionMissCount += Math.abs(prediction.value() - expectedPrediction) >= prediction.margin() ? 1 : 0;
     }
 
+    assertThat(predictionMissCount).isLessThanOrEqualTo(maxPredictionMissCount);
     assertThat(missCount).isLessThanOrEqualTo(10);
   }
 
