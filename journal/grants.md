@@ -29,3 +29,9 @@ Java cannot allocate disk space without writing it, so the disk check demands ro
   A region that lacked its 8 twice no longer raises the floor.
 
 The backoff of the openings after 3 unserved paid rounds stays. It is the only limit on causes that no trial reaches, such as a failing save.
+
+## The key holders' confirmation
+
+The lease first ignored the age of the holders' last answer. Three unreachable holders were noticed only when a call timed out after 3 s, up to 1 s after the previous one.
+The answer now expires like a heartbeat, 1.8 s after its request. The leader therefore asks every 250 ms instead of every 0.5 to 1 s, and a holder answers without the lock
+that a delivery of shares holds. A shorter timeout for the call was rejected: it would add to the lease instead of bounding it.

@@ -30,7 +30,7 @@ import org.nareva.protocol.v1.ShareSum;
 import org.nareva.protocol.v1.Signed;
 
 /**
- * The lifetime of one round key. Not thread-safe.
+ * The lifetime of one round key. Not thread-safe, except for the getters of its status.
  *
  * <p>It accepts one spec and one header for each site, so its memory is bounded by the roster.
  * Approval replaces the key and the shares by their sum: an unlisted share can never be opened.
@@ -51,12 +51,12 @@ final class HolderRound {
   private ShareSealing.@Nullable KeyPair keyPair;
 
   /** Null before the first accepted delivery; never changes afterwards. */
-  private @Nullable RoundSpec boundSpec;
+  private volatile @Nullable RoundSpec boundSpec;
 
   /** Null before approval; never changes afterwards. */
-  private @Nullable Decision decision;
+  private volatile @Nullable Decision decision;
 
-  private boolean unmasked;
+  private volatile boolean unmasked;
 
   private record DeliveredHeader(Signed document, boolean openable) {}
 

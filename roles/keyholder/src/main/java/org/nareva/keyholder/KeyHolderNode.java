@@ -1,5 +1,6 @@
 package org.nareva.keyholder;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.BindableService;
 import io.grpc.ServerInterceptor;
 import java.io.IOException;
@@ -8,6 +9,9 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.nareva.config.FirstStartMarker;
 import org.nareva.config.NodeConfig;
@@ -28,16 +32,30 @@ import org.nareva.transport.RpcServer;
 public final class KeyHolderNode implements AutoCloseable {
   private static final Duration DRAIN_CHECK_INTERVAL = Duration.ofMillis(50);
 
+  private static final Duration DISK_PROBE_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+
+  private final ScheduledExecutorService diskProber =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("disk-probe").factory());
   private final RpcServer server;
   private final DrainState drain;
   private final ApprovedHeaders headers;
   private final HolderCheckpoint checkpoint;
 
-  private KeyHolderNode(RpcServer server, KeyHolderService service, HolderCheckpoint checkpoint) {
+  private KeyHolderNode(
+      RpcServer server,
+      KeyHolderService service,
+      HolderCheckpoint checkpoint,
+      CheckpointFile file) {
     this.checkpoint = checkpoint;
     drain = service.drain;
     headers = service.headers;
     this.server = server;
+    long intervalMillis = DISK_PROBE_INTERVAL.toMillis();
+    var _ =
+        diskProber.scheduleWithFixedDelay(
+            file::probeDisk, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
   }
 
   /** Starts serving at the node's API address. {@code listener} must be thread-safe. */
@@ -53,13 +71,10 @@ public final class KeyHolderNode implements AutoCloseable {
     Path marker = FirstStartMarker.getFile(config.getFile());
     List<CheckpointSection> sections =
         List.of(new HeaderSection(), new WatermarkSection(), new RosterVotes());
+    var file = new CheckpointFile(config.getDataDirectory());
     var checkpoint =
         new HolderCheckpoint(
-            new CheckpointFile(config.getDataDirectory()),
-            config::getMembership,
-            sections,
-            Files.exists(marker),
-            new SecureRandom());
+            file, config::getMembership, sections, Files.exists(marker), new SecureRandom());
     var service = new KeyHolderService(config, state, checkpoint, listener);
     List<BindableService> services =
         List.of(
@@ -68,7 +83,8 @@ public final class KeyHolderNode implements AutoCloseable {
             new RosterService(config.getRosters(), DurableFiles::write, () -> {}),
             WatermarkSection.createService(checkpoint),
             new CheckpointService(checkpoint, () -> FirstStartMarker.deleteMarker(marker)));
-    return new KeyHolderNode(RpcServer.start(config, services, interceptors), service, checkpoint);
+    return new KeyHolderNode(
+        RpcServer.start(config, services, interceptors), service, checkpoint, file);
   }
 
   /** Returns whether the next holder may be restarted, as far as this one is concerned. */
@@ -90,5 +106,6 @@ public final class KeyHolderNode implements AutoCloseable {
   public void close() {
     server.close();
     headers.close();
+    var _ = MoreExecutors.shutdownAndAwaitTermination(diskProber, CLOSE_TIMEOUT);
   }
 }

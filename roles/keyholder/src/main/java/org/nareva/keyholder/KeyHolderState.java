@@ -31,7 +31,7 @@ import org.nareva.protocol.v1.Signed;
 public final class KeyHolderState {
   private final Supplier<Membership> membership;
   private final RandomGenerator random;
-  private @Nullable HolderRound current;
+  private volatile @Nullable HolderRound current;
 
   /**
    * Creates a holder without a key.
@@ -99,19 +99,21 @@ public final class KeyHolderState {
     return getCurrent().unmask(manifestHash, approvals);
   }
 
-  public synchronized KeyHolderStatus getStatus() {
+  /** Does not wait for a delivery of shares, since every grant depends on a recent answer. */
+  public KeyHolderStatus getStatus() {
+    HolderRound round = current;
     KeyHolderStatus.Builder status =
         KeyHolderStatus.newBuilder()
             .setSoftwareVersion(SoftwareVersion.CURRENT)
             .setNodeId(membership.get().self().id())
             .setRosterVersion(membership.get().roster().getVersion());
-    if (current != null) {
+    if (round != null) {
       status
-          .setRound(current.getRound())
-          .setHasSpec(current.hasSpec())
-          .setKeyHash(Hashes.compute(current.getKeyDocument().getBody()))
-          .setApproved(current.isApproved())
-          .setUnmasked(current.isUnmasked());
+          .setRound(round.getRound())
+          .setHasSpec(round.hasSpec())
+          .setKeyHash(Hashes.compute(round.getKeyDocument().getBody()))
+          .setApproved(round.isApproved())
+          .setUnmasked(round.isUnmasked());
     }
     return status.build();
   }

@@ -142,6 +142,7 @@ final class NationalLeader extends Leader {
   }
 
   private CompletableFuture<?> collectKeys(long round, Task task) {
+    long requestedAtNanos = getNowNanos();
     Map<Integer, Signed> keys = new TreeMap<>();
     for (SimulatedHolder holder : world.holders) {
       task.runOperation(
@@ -155,7 +156,7 @@ final class NationalLeader extends Leader {
         _ -> {
           keyRound = round;
           List<Signed> heldKeys = List.copyOf(keys.values());
-          keyReport = new PaidRounds.KeyReport(heldKeys, countLostKeys(keys));
+          keyReport = new PaidRounds.KeyReport(heldKeys, countLostKeys(keys), requestedAtNanos);
           raiseSignal();
           return collectKeys(round, task).thenApply(_ -> true);
         });

@@ -103,8 +103,9 @@ class KeyHolderCheckpointTest {
     federation.awaitLeaderStatus(status -> status.getRecoveryProgress().contains("nareva reseed"));
     assertThat(fetchRecord("latest").statusCode()).isEqualTo(503);
     assertThat(federation.getKeyHolder("keyholder-0").isReady()).isFalse();
-    assertThat(runCommand("status", operator).out())
-        .contains("CRITICAL: No checkpoint is stored at " + emptyCount + " key holders");
+    // The leader may still be reconnecting to the holders, which started after it.
+String problem = "CRITICAL: No checkpoint is stored at " + emptyCount + " key holders";
+waitUntil(() -> runCommand("status", operator).out().contains(problem));
     Path otherKey = directory.resolve("other.key");
     RootKey.create(otherKey);
     assertThat(runCommand("reseed", operator, "--root-key", otherKey).err())

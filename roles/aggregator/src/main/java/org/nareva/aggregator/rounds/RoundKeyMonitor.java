@@ -22,6 +22,9 @@ final class RoundKeyMonitor {
 
   private static final Duration MAX_REFRESH_INTERVAL = Duration.ofSeconds(1);
 
+  /** The age of a confirmation shortens every lease, as that of a region's heartbeat does. */
+  private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(250);
+
   /** An older report predates a stall or a recovery of this leader. */
   private static final Duration REPORT_VALIDITY = Duration.ofSeconds(10);
 
@@ -30,13 +33,12 @@ final class RoundKeyMonitor {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
-  private record TimedReport(
-      long round, long rosterVersion, PaidRounds.KeyReport report, long requestedAtNanos) {}
+  private record RoundReport(long round, long rosterVersion, PaidRounds.KeyReport report) {}
 
   private final LocalReplica replica;
   private final KeyHolders keyHolders;
   private final TierRole role;
-  private volatile @Nullable TimedReport latest;
+  private volatile @Nullable RoundReport latest;
   private volatile boolean reachesRegion;
 
   RoundKeyMonitor(LocalReplica replica, KeyHolders keyHolders, TierRole role) {
@@ -47,20 +49,20 @@ final class RoundKeyMonitor {
 
   /** Returns null unless the holders have just been asked about {@code round}. */
   PaidRounds.@Nullable KeyReport getReport(long round) {
-    TimedReport timed = latest;
-    return timed != null
-            && timed.round() == round
-            && timed.rosterVersion() == replica.getRoster().getVersion()
-            && System.nanoTime() - timed.requestedAtNanos() < REPORT_VALIDITY.toNanos()
-        ? timed.report()
+    RoundReport current = latest;
+    return current != null
+            && current.round() == round
+            && current.rosterVersion() == replica.getRoster().getVersion()
+            && System.nanoTime() - current.report().requestedAtNanos() < REPORT_VALIDITY.toNanos()
+        ? current.report()
         : null;
   }
 
   /** Returns whether a request made since {@code sinceNanos} has confirmed the round's spec. */
   boolean confirmsSpec(Round round, long sinceNanos) {
-    TimedReport timed = latest;
-    return timed != null
-        && timed.requestedAtNanos() - sinceNanos >= 0
+    RoundReport current = latest;
+    return current != null
+        && current.report().requestedAtNanos() - sinceNanos >= 0
         && PaidRounds.confirmsSpec(round, getReport(round.getNumber()));
   }
 
@@ -91,7 +93,7 @@ final class RoundKeyMonitor {
       // that was only slow is asked a second time.
       if (attempt > 1 || keys.size() == Roster.KEY_HOLDER_COUNT) {
         publishReport(
-            new TimedReport(round, rosterVersion, new PaidRounds.KeyReport(keys, 0), startNanos));
+            new RoundReport(round, rosterVersion, new PaidRounds.KeyReport(keys, 0, startNanos)));
       }
       Thread.sleep(usesShortLinger ? RETRY_DELAY : computeRefreshInterval(firstNanos));
     }
@@ -99,18 +101,17 @@ final class RoundKeyMonitor {
 
   /** Asks which keys of {@code spec} still exist, until the thread is interrupted. */
   void confirmKeys(RoundSpec spec) throws InterruptedException {
-    long firstNanos = System.nanoTime();
     while (true) {
-      if (getReport(spec.getRound()) != null) {
-        Thread.sleep(computeRefreshInterval(firstNanos));
+      PaidRounds.KeyReport previous = getReport(spec.getRound());
+      if (previous != null) {
+        Thread.sleep(
+            CONFIRMATION_INTERVAL.minusNanos(System.nanoTime() - previous.requestedAtNanos()));
       }
       long startNanos = System.nanoTime();
       Map<Signed, Boolean> isHeldByKey = keyHolders.checkRoundKeys(spec);
       List<Signed> keys = List.copyOf(Maps.filterValues(isHeldByKey, isHeld -> isHeld).keySet());
-      var report = new PaidRounds.KeyReport(keys, isHeldByKey.size() - keys.size());
-      publishReport(
-          new TimedReport(
-              spec.getRound(), spec.getMessage().getRosterVersion(), report, startNanos));
+      var report = new PaidRounds.KeyReport(keys, isHeldByKey.size() - keys.size(), startNanos);
+      publishReport(new RoundReport(spec.getRound(), spec.getMessage().getRosterVersion(), report));
     }
   }
 
@@ -123,7 +124,7 @@ final class RoundKeyMonitor {
             MAX_REFRESH_INTERVAL.toNanos()));
   }
 
-  private void publishReport(TimedReport report) {
+  private void publishReport(RoundReport report) {
     latest = report;
     replica.applied.stateChanged.raise();
   }

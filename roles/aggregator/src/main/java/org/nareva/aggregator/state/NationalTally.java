@@ -1,9 +1,10 @@
 package org.nareva.aggregator.state;
 
-import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
@@ -27,6 +28,9 @@ public final class NationalTally {
   /** The last grant leaves this fraction of the deadline to upload. */
   private static final int UPLOAD_TIME_DIVISOR = 16;
 
+  private static final String UNCONFIRMED_KEYS =
+      "fewer than 5 key holders have just confirmed their round keys";
+
   private final long roundNumber;
   private final int floor;
 
@@ -43,6 +47,10 @@ public final class NationalTally {
   private final boolean needsPayloads;
 
   private final long lastGrantNanos;
+
+  /** When the key holders' last confirmation expires. */
+  private final long keyExpiryNanos;
+
   private final Optional<String> denial;
 
   public NationalTally(GroupState state, NationalPolicy.Inputs inputs, boolean hasBlockedDisk) {
@@ -67,12 +75,17 @@ public final class NationalTally {
     Duration deadline = inputs.getSchedule().deadline();
     lastGrantNanos =
         inputs.openedAtNanos() + deadline.minus(deadline.dividedBy(UPLOAD_TIME_DIVISOR)).toNanos();
+    PaidRounds.KeyReport keyReport = inputs.keyReport();
+    keyExpiryNanos =
+        keyReport == null
+            ? 0
+            : keyReport.requestedAtNanos() + GrantPolicy.MAX_EVIDENCE_AGE.toNanos();
     if (round.getPhase() != Phase.PHASE_COLLECTING) {
       denial = Optional.of("the national tier is not collecting");
     } else if (hasBlockedDisk) {
       denial = Optional.of("the national disks are hung, full or failing");
-    } else if (!PaidRounds.confirmsSpec(round, inputs.keyReport())) {
-      denial = Optional.of("fewer than 5 key holders have confirmed their round keys");
+    } else if (!PaidRounds.confirmsSpec(round, keyReport)) {
+      denial = Optional.of(UNCONFIRMED_KEYS);
     } else {
       denial = Optional.empty();
     }
@@ -97,6 +110,10 @@ public final class NationalTally {
     if (!remainingTime.isPositive()) {
       return directive.setDenial("the deadline leaves no time to upload").build();
     }
+    Duration keyValidity = Duration.ofNanos(keyExpiryNanos - nowNanos);
+    if (!keyValidity.isPositive()) {
+      return directive.setDenial(UNCONFIRMED_KEYS).build();
+    }
     Duration validity =
         GrantPolicy.computeValidity(
             floor - deliveredCount,
@@ -105,7 +122,10 @@ public final class NationalTally {
                 region -> needsPayloads ? region.getBuiltSiteCount() : region.getLiveSiteCount()),
             contactAges);
     return validity.isPositive()
-        ? directive.setLeaseMillis(Comparators.min(validity, remainingTime).toMillis()).build()
+        ? directive
+            .setLeaseMillis(
+                Collections.min(List.of(validity, keyValidity, remainingTime)).toMillis())
+            .build()
         : directive
             .setDenial("fewer sites than the floor of " + floor + " can deliver now")
             .build();

@@ -21,8 +21,9 @@ public final class PaidRounds {
    *
    * @param keys the keys that they hold, in roster order
    * @param lostCount the keys of the round's spec that their holders no longer have
+   * @param requestedAtNanos the time before the first request
    */
-  public record KeyReport(List<Signed> keys, int lostCount) {}
+  public record KeyReport(List<Signed> keys, int lostCount, long requestedAtNanos) {}
 
   private PaidRounds() {}
 

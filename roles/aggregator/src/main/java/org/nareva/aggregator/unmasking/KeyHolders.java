@@ -2,7 +2,6 @@ package org.nareva.aggregator.unmasking;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
-import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ClientCalls;
@@ -102,7 +101,6 @@ public final class KeyHolders implements AutoCloseable {
    * waits for every holder unless 5 have theirs.
    */
   public Map<Signed, Boolean> checkRoundKeys(RoundSpec spec) throws InterruptedException {
-    KeyHolderStatusRequest request = KeyHolderStatusRequest.getDefaultInstance();
     List<Map.Entry<Signed, Boolean>> answers =
         callAll(
             spec.getHolderKeys().size(),
@@ -111,9 +109,13 @@ public final class KeyHolders implements AutoCloseable {
             index -> {
               Signed key = spec.getMessage().getRoundKeys(index);
               Member holder = spec.getHolderKeys().get(index).holder();
-              ByteString hash =
-                  call(holder, KEY_TIMEOUT, stub -> stub.getStatus(request)).getKeyHash();
-              return Map.entry(key, hash.equals(Hashes.compute(key.getBody())));
+              KeyHolderStatus status = fetchStatus(holder, KEY_TIMEOUT);
+              boolean hasKey = status.getKeyHash().equals(Hashes.compute(key.getBody()));
+              if (hasKey && status.getHasFailedDisk()) {
+                // It keeps its key, but releases no share sum until its disk works.
+                throw new RefusedException(Reason.STORAGE_FAILURE, holder.id() + " cannot write");
+              }
+              return Map.entry(key, hasKey);
             });
     return ImmutableMap.copyOf(answers);
   }

@@ -259,7 +259,9 @@ class EarlySpecTest {
     var clock = new PolicyClock(sinceOpening.toNanos());
     var keys =
         new PaidRounds.KeyReport(
-            fixture.createRoundKeys(NationalPolicy.getKeyRound(national.state)), 0);
+            fixture.createRoundKeys(NationalPolicy.getKeyRound(national.state)),
+            0,
+            clock.getNowNanos());
     var inputs =
         new NationalPolicy.Inputs(
             fixture.roster, keys, true, new Liveness(reports, silentIds, absentIds), 0, 0, clock);

@@ -356,7 +356,7 @@ class NationalPolicyTest {
         new NationalPolicy.Inputs(
             roster,
             hasKeyReport
-                ? new PaidRounds.KeyReport(roundKeys.subList(0, keyCount), lostKeyCount)
+                ? new PaidRounds.KeyReport(roundKeys.subList(0, keyCount), lostKeyCount, 0)
                 : null,
             reachesRegion,
             new Liveness(reports, Set.of(), Set.of()),

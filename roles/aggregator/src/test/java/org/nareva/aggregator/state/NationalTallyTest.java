@@ -35,6 +35,7 @@ class NationalTallyTest {
   private final Map<String, ChildReport> reports = new HashMap<>();
   private final Map<String, Duration> contactAges = new HashMap<>();
   private int keyCount = Roster.KEY_THRESHOLD;
+  private Duration keyReportAge = Duration.ZERO;
   private boolean hasBlockedDisk;
   private Duration roundAge = Duration.ZERO;
 
@@ -105,6 +106,16 @@ class NationalTallyTest {
     openRound(27);
     keyCount = 4;
 
+    assertDenied("key holders");
+  }
+
+  @Test
+  void leaseEndsWithTheKeyHoldersConfirmation() {
+    openRound(27);
+    keyReportAge = Duration.ofMillis(1500);
+    assertThat(createDirective().getLeaseMillis()).isEqualTo(300);
+
+    keyReportAge = GrantPolicy.MAX_EVIDENCE_AGE;
     assertDenied("key holders");
   }
 
@@ -245,7 +256,8 @@ class NationalTallyTest {
     var inputs =
         new NationalPolicy.Inputs(
             roster,
-            new PaidRounds.KeyReport(roundKeys.subList(0, keyCount), 0),
+            new PaidRounds.KeyReport(
+                roundKeys.subList(0, keyCount), 0, roundAge.minus(keyReportAge).toNanos()),
             /* reachesWitnesses= */ true,
             new Liveness(reports, Set.of(), Set.of()),
             0,

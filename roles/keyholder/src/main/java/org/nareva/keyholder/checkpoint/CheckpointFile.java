@@ -4,11 +4,14 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.CRC32C;
 import org.nareva.protocol.RefusedException;
@@ -26,6 +29,8 @@ public final class CheckpointFile implements CheckpointStore {
   private static final int HEADER_SIZE = 3 * Integer.BYTES;
   private static final long MIN_COMPACTION_SIZE = 4 << 20;
 
+  private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(2);
+
   private final Path file;
   private final Map<String, ByteString> entries = new ConcurrentHashMap<>();
 
@@ -33,6 +38,9 @@ public final class CheckpointFile implements CheckpointStore {
   private long appendableSize;
 
   private volatile boolean hasFailedWrite;
+
+  /** When the write or probe in progress counts as hung. */
+  private volatile OptionalLong operationDeadlineNanos = OptionalLong.empty();
 
   /** Reads the file in {@code dataDirectory}, if there is one. */
   public CheckpointFile(Path dataDirectory) throws IOException {
@@ -52,6 +60,7 @@ public final class CheckpointFile implements CheckpointStore {
     byte[] frame = createFrame(changes);
     long remainingSize = appendableSize - frame.length;
     appendableSize = 0;
+    startOperation();
     try {
       if (remainingSize < 0) {
         remainingSize = rewriteFile(changes);
@@ -69,23 +78,44 @@ public final class CheckpointFile implements CheckpointStore {
     } catch (IOException e) {
       hasFailedWrite = true;
       throw new RefusedException(Reason.STORAGE_FAILURE, "cannot write " + file + ": " + e);
+    } finally {
+      operationDeadlineNanos = OptionalLong.empty();
     }
     appendableSize = remainingSize;
     hasFailedWrite = false;
     entries.putAll(changes);
   }
 
-  /** Retries after a failure, since a paused federation causes no further write. */
   @Override
   public boolean isWritable() {
-    try {
-      if (hasFailedWrite) {
+    OptionalLong deadlineNanos = operationDeadlineNanos;
+    return !hasFailedWrite
+        && (deadlineNanos.isEmpty() || System.nanoTime() - deadlineNanos.getAsLong() < 0);
+  }
+
+  /** Updates {@link #isWritable} between writes, which a paused federation never causes. */
+  public synchronized void probeDisk() {
+    if (hasFailedWrite) {
+      try {
         putAll(Map.of());
+      } catch (RefusedException _) {
+        // hasFailedWrite stays set.
       }
-      return true;
-    } catch (RefusedException _) {
-      return false;
+    } else if (!entries.isEmpty()) {
+      startOperation();
+      try (var channel = FileChannel.open(file)) {
+        channel.force(true);
+      } catch (IOException _) {
+        hasFailedWrite = true;
+        appendableSize = 0;
+      } finally {
+        operationDeadlineNanos = OptionalLong.empty();
+      }
     }
+  }
+
+  private void startOperation() {
+    operationDeadlineNanos = OptionalLong.of(System.nanoTime() + OPERATION_TIMEOUT.toNanos());
   }
 
   /** Returns the bytes that may be appended afterwards. */

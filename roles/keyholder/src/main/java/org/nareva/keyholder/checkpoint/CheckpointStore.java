@@ -15,7 +15,7 @@ public interface CheckpointStore {
    */
   void putAll(Map<String, ByteString> entries);
 
-  /** Returns false from a failed write until one succeeds. It may try one itself. */
+  /** Returns false while a write hangs, and from a failed one until one succeeds. Never blocks. */
   default boolean isWritable() {
     return true;
   }

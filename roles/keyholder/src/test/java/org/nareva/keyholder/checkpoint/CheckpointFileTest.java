@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class CheckpointFileTest {
@@ -92,10 +93,34 @@ class CheckpointFileTest {
 
     assertThatThrownBy(() -> store.putAll(Map.of("key", SECOND)))
         .hasMessageContaining("STORAGE_FAILURE");
+    store.probeDisk();
     assertThat(store.isWritable()).isFalse();
     Files.delete(obstacle);
     Files.delete(getFile());
+    store.probeDisk();
+    assertThat(store.isWritable()).isTrue();
+    assertThat(new CheckpointFile(directory).get("key")).isEqualTo(FIRST);
+  }
 
+  @Test
+  @Timeout(60)
+  void isUnwritableWhileTheDiskHangs() throws Exception {
+    var store = new CheckpointFile(directory);
+    store.putAll(Map.of("key", FIRST));
+    Files.delete(getFile());
+    // Opening a named pipe blocks until it has a writer.
+    assertThat(new ProcessBuilder("mkfifo", getFile().toString()).start().waitFor()).isZero();
+    Thread prober = Thread.ofPlatform().daemon().start(store::probeDisk);
+
+    while (store.isWritable()) {
+      Thread.sleep(50);
+    }
+    assertThat(prober.isAlive()).isTrue();
+
+    Files.newOutputStream(getFile()).close();
+    prober.join();
+    Files.delete(getFile());
+    store.probeDisk();
     assertThat(store.isWritable()).isTrue();
     assertThat(new CheckpointFile(directory).get("key")).isEqualTo(FIRST);
   }
