@@ -104,8 +104,8 @@ class KeyHolderCheckpointTest {
     assertThat(fetchRecord("latest").statusCode()).isEqualTo(503);
     assertThat(federation.getKeyHolder("keyholder-0").isReady()).isFalse();
     // The leader may still be reconnecting to the holders, which started after it.
-String problem = "CRITICAL: No checkpoint is stored at " + emptyCount + " key holders";
-waitUntil(() -> runCommand("status", operator).out().contains(problem));
+    String problem = "CRITICAL: No checkpoint is stored at " + emptyCount + " key holders";
+    waitUntil(() -> runCommand("status", operator).out().contains(problem));
     Path otherKey = directory.resolve("other.key");
     RootKey.create(otherKey);
     assertThat(runCommand("reseed", operator, "--root-key", otherKey).err())
