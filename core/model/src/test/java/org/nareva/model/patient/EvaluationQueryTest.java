@@ -91,7 +91,8 @@ class EvaluationQueryTest {
    */
   @ParameterizedTest
   @CsvSource({"1, 0", "5.26, 10"})
-  void intervalsCoverTheRatesOfPatientsWithManyRecords(double publicPatientSize, int maxPredictionMissCount) throws IOException {
+  void intervalsCoverTheRatesOfPatientsWithManyRecords(
+      double publicPatientSize, int maxPredictionMissCount) throws IOException {
     var random = new Random(1);
     var query = new EvaluationQuery(SETTINGS).withPatientSize(publicPatientSize);
     var record = new EncodedRecord(1);
@@ -115,7 +116,8 @@ class EvaluationQueryTest {
       missCount += Math.abs(rate.value() - expectedRate) > rate.margin() ? 1 : 0;
       assertThat(rate.margin()).isLessThan(0.02f);
       Estimate prediction = group.meanPrediction();
-      predictionMissCount += Math.abs(prediction.value() - expectedPrediction) >= prediction.margin() ? 1 : 0;
+      predictionMissCount +=
+          Math.abs(prediction.value() - expectedPrediction) >= prediction.margin() ? 1 : 0;
     }
 
     assertThat(predictionMissCount).isLessThanOrEqualTo(maxPredictionMissCount);
