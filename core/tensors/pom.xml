@@ -11,6 +11,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.nareva</groupId>
+      <artifactId>nareva-masking</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>tools.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

@@ -21,18 +21,20 @@ public final class ExpandedMask {
     packing = new Packing(modulus);
     packedResidues = ByteBuffer.wrap(storage);
     var mask = new Mask(modulus, seed);
-    Mask.Cursor cursor = mask.startApplying(key);
-    int count = 0;
-    for (int offset = 0; offset < length; offset += count) {
-      count = Math.min(group.length, length - offset);
-      System.arraycopy(ZEROS, 0, group, 0, group.length);
-      cursor.transformNext(group, 0, group.length);
-      packing.pack(group, 0, count, packedResidues);
+    long sum = 0;
+    for (Segment segment : Segment.split(Math.ceilDiv(length, group.length) * group.length)) {
+      Mask.Cursor cursor = mask.startApplying(key, segment);
+      for (int offset = segment.start(); offset < segment.end(); offset += group.length) {
+        int count = Math.min(group.length, length - offset);
+        System.arraycopy(ZEROS, 0, group, 0, group.length);
+        cursor.transformNext(group, 0, group.length);
+        packing.pack(group, 0, count, packedResidues);
+        sum -= Vectors.computeSum(group, count, group.length - count);
+      }
+      sum += mask.computeChecksum(key, segment);
     }
     packedResidues.flip();
-    long unusedSum = Vectors.computeSum(group, count, group.length - count);
-    checksum =
-        modulus.reduce(mask.computeChecksum(key, Math.ceilDiv(length, group.length)) - unusedSum);
+    checksum = modulus.reduce(sum);
   }
 
   /**

@@ -22,6 +22,7 @@ public final class Keystream implements RandomGenerator {
   /** Small refills make the JIT reach its AES-CTR intrinsic sooner: journal/masking-scheme.md. */
   private static final int WORD_COUNT = 256;
 
+  private static final int WORDS_PER_COUNTER = 4;
   private static final byte[] ZEROS = new byte[WORD_COUNT * Integer.BYTES];
   private static final SecureRandom SEED_SOURCE = new SecureRandom();
 
@@ -37,6 +38,24 @@ public final class Keystream implements RandomGenerator {
 
   /** Returns the deterministic stream for {@code seed}; distinct labels are independent. */
   public static Keystream fromSeed(byte[] seed, String label) {
+    return fromSeed(seed, label, 0);
+  }
+
+  /** Returns the independent stream whose counter starts at {@code substream * 2^64}. */
+  public static Keystream fromSeed(byte[] seed, String label, long substream) {
+    return createStream(seed, label, substream, 0);
+  }
+
+  /** Returns the stream of {@link #fromSeed(byte[], String)} after {@code wordCount} words. */
+  static Keystream resumeStream(byte[] seed, String label, long wordCount) {
+    Keystream stream = createStream(seed, label, 0, wordCount / WORDS_PER_COUNTER);
+    for (int i = 0; i < wordCount % WORDS_PER_COUNTER; i++) {
+      var _ = stream.nextInt();
+    }
+    return stream;
+  }
+
+  private static Keystream createStream(byte[] seed, String label, long substream, long counter) {
     try {
       byte[] labelBytes = label.getBytes(UTF_8);
       MessageDigest digest = MessageDigest.getInstance("SHA-256");
@@ -44,7 +63,8 @@ public final class Keystream implements RandomGenerator {
       digest.update(labelBytes);
       SecretKeySpec key = new SecretKeySpec(digest.digest(seed), "AES");
       Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
-      cipher.init(Cipher.ENCRYPT_MODE, key, new IvParameterSpec(new byte[16]));
+      byte[] iv = ByteBuffer.allocate(2 * Long.BYTES).putLong(substream).putLong(counter).array();
+      cipher.init(Cipher.ENCRYPT_MODE, key, new IvParameterSpec(iv));
       return new Keystream(cipher);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the JDK does not provide SHA-256 and AES-256-CTR", e);
@@ -102,17 +122,20 @@ public final class Keystream implements RandomGenerator {
 
   /**
    * Fills {@code target} with signed words that are exactly uniform mod q. The few words above the
-   * last whole multiple of q are replaced in order, which needs no compaction.
+   * last whole multiple of q are replaced in order, which needs no compaction. Returns the number of words read.
    */
-  void fillUniformWords(Modulus modulus, int[] target) {
+  int fillUniformWords(Modulus modulus, int[] target) {
     int q = modulus.getValue();
     int maxWord = Integer.MAX_VALUE - Integer.remainderUnsigned(-q, q);
     fillInts(target, 0, target.length);
+    int wordCount = target.length;
     for (int i = Vectors.findAbove(target, 0, maxWord);
         i < target.length;
         i = Vectors.findAbove(target, i, maxWord)) {
       target[i] = nextInt();
+      wordCount++;
     }
+    return wordCount;
   }
 
   /** Returns the next {@code count} uniform residues. */

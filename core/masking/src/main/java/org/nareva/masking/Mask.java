@@ -1,5 +1,8 @@
 package org.nareva.masking;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 
 /**
@@ -14,14 +17,29 @@ public final class Mask {
   /** The values that 8 interleaved ring elements mask. Part of the wire format. */
   public static final int GROUP_LENGTH = InverseNtt.GROUP_LENGTH;
 
+  private static final String LABEL = "nareva/mask/v2";
+
   private final Modulus modulus;
   private final byte[] seed;
   private final InverseNtt ntt;
 
+  /** For a single stream, the word offset of each segment so far; guarded by itself. */
+  private final @Nullable List<Long> segmentOffsets;
+
   public Mask(Modulus modulus, byte[] seed) {
+    this(modulus, seed, null);
+  }
+
+  private Mask(Modulus modulus, byte[] seed, @Nullable List<Long> segmentOffsets) {
     this.modulus = modulus;
     this.seed = seed.clone();
+    this.segmentOffsets = segmentOffsets;
     ntt = new InverseNtt(modulus);
+  }
+
+  /** Returns the mask of a stored round whose segments share one stream. */
+  public static Mask withSingleStream(Modulus modulus, byte[] seed) {
+    return new Mask(modulus, seed, new ArrayList<>(List.of(0L)));
   }
 
   /** Returns a uniform ring element. */
@@ -31,34 +49,38 @@ public final class Mask {
 
   /** Replaces whole blocks of signed {@code values} by the residues of {@code values + a * key}. */
   public void apply(int[] values, int[] key) {
-    startApplying(key).transformNext(values, 0, values.length);
+    for (Segment segment : Segment.split(values.length)) {
+      startApplying(key, segment).transformNext(values, segment.start(), segment.length());
+    }
   }
 
   /** Replaces whole blocks of {@code values} by {@code values - a * key}, centered on zero. */
   public void remove(int[] values, int[] key) {
-    startRemoving(key).transformNext(values, 0, values.length);
+    for (Segment segment : Segment.split(values.length)) {
+      startRemoving(key, segment).transformNext(values, segment.start(), segment.length());
+    }
   }
 
-  /** As {@link #apply}, for a vector that is processed in consecutive chunks. */
-  public Cursor startApplying(int[] key) {
-    return new Cursor(key, 1);
+  /** As {@link #apply}, for one segment, in consecutive chunks. */
+  public Cursor startApplying(int[] key, Segment segment) {
+    return new Cursor(key, 1, segment);
   }
 
-  /** As {@link #remove}, for a vector that is processed in consecutive chunks. */
-  public Cursor startRemoving(int[] key) {
-    return new Cursor(key, -1);
+  /** As {@link #remove}, for one segment, in consecutive chunks. */
+  public Cursor startRemoving(int[] key, Segment segment) {
+    return new Cursor(key, -1, segment);
   }
 
   /**
-   * Returns the sum mod q of the first {@code groupCount} groups of {@code a * key}. It expands
+   * Returns the sum mod q of {@code a * key} over the whole groups that cover {@code segment}. It expands
    * {@code a} again but runs no NTT, so it checks a computed mask. docs/design/masking.md has the
    * derivation.
    */
-  int computeChecksum(int[] key, int groupCount) {
-    Keystream publicStream = createPublicStream();
+  int computeChecksum(int[] key, Segment segment) {
+    Keystream publicStream = createPublicStream(segment);
     int[] words = new int[GROUP_LENGTH];
     long[] wordSums = new long[GROUP_LENGTH];
-    for (int group = 0; group < groupCount; group++) {
+    for (int start = 0; start < segment.length(); start += GROUP_LENGTH) {
       publicStream.fillUniformWords(modulus, words);
       for (int first = 0; first < GROUP_LENGTH; first += Ring.DEGREE) {
         accumulateBlock(words, wordSums, first);
@@ -77,8 +99,26 @@ public final class Mask {
     return modulus.reduce(checksum);
   }
 
-  private Keystream createPublicStream() {
-    return Keystream.fromSeed(seed, "nareva/mask/v2");
+  private Keystream createPublicStream(Segment segment) {
+    return segmentOffsets == null
+        ? Keystream.fromSeed(seed, LABEL, segment.index())
+        : Keystream.resumeStream(seed, LABEL, findWordOffset(segmentOffsets, segment.index()));
+  }
+
+  /** Rejected words shift all later ones, so this reads the stream up to the segment, once. */
+  private long findWordOffset(List<Long> offsets, int segmentIndex) {
+    synchronized (offsets) {
+      while (offsets.size() <= segmentIndex) {
+        long offset = offsets.getLast();
+        Keystream stream = Keystream.resumeStream(seed, LABEL, offset);
+        int[] words = new int[GROUP_LENGTH];
+        for (int start = 0; start < Segment.LENGTH; start += GROUP_LENGTH) {
+          offset += stream.fillUniformWords(modulus, words);
+        }
+        offsets.add(offset);
+      }
+      return offsets.get(segmentIndex);
+    }
   }
 
   private static void accumulateBlock(int[] words, long[] sums, int first) {
@@ -87,9 +127,9 @@ public final class Mask {
     }
   }
 
-  /** One pass over a vector. Holds about 200 KiB. Not thread-safe. */
+  /** One pass over a segment. Holds about 200 KiB. Not thread-safe. */
   public final class Cursor {
-    private final Keystream publicStream = createPublicStream();
+    private final Keystream publicStream;
     private final int[] words = new int[GROUP_LENGTH];
     private final double[] group = new double[GROUP_LENGTH];
     private final double[] factors;
@@ -97,29 +137,33 @@ public final class Mask {
     /** Added to a negative result: q for residues, 0 for centered values. */
     private final int negativeOffset;
 
-    private boolean finished;
+    private int remainingCount;
 
-    private Cursor(int[] key, int sign) {
+    private Cursor(int[] key, int sign, Segment segment) {
       if (key.length != Ring.DEGREE) {
         throw new IllegalArgumentException(
             "key length must be " + Ring.DEGREE + ", got " + key.length);
       }
       modulus.checkResidues(key, 0, key.length);
+      publicStream = createPublicStream(segment);
+      remainingCount = segment.length();
       factors = ntt.createFactors(key, sign);
       negativeOffset = sign > 0 ? modulus.getValue() : 0;
     }
 
     /**
-     * Transforms the vector's next {@code count} values, which are at {@code values[offset]}. The
+     * Transforms the segment's next {@code count} values, which are at {@code values[offset]}. The
      * last chunk consists of whole blocks, and every other chunk of whole groups.
      */
     public void transformNext(int[] values, int offset, int count) {
       Objects.checkFromIndexSize(offset, count, values.length);
       Ring.countBlocks(count);
-      if (finished) {
-        throw new IllegalStateException("only the last chunk may end inside a group");
+      if (count > remainingCount || (count < remainingCount && count % GROUP_LENGTH != 0)) {
+        throw new IllegalStateException(
+            "count must be whole groups or the segment's remaining %d values, got %d"
+                .formatted(remainingCount, count));
       }
-      finished = count % GROUP_LENGTH != 0;
+      remainingCount -= count;
       for (int start = 0; start < count; start += GROUP_LENGTH) {
         publicStream.fillUniformWords(modulus, words);
         for (int first = 0; first < GROUP_LENGTH; first += Ring.DEGREE) {

@@ -78,11 +78,37 @@ class MaskTest {
     int[] expected = new int[Mask.GROUP_LENGTH + DEGREE];
     mask.apply(expected, key);
     int[] actual = new int[expected.length];
-    Mask.Cursor cursor = mask.startApplying(key);
+    Mask.Cursor cursor = mask.startApplying(key, new Segment(0, 0, actual.length));
     cursor.transformNext(actual, 0, Mask.GROUP_LENGTH);
     cursor.transformNext(actual, Mask.GROUP_LENGTH, DEGREE);
     assertThat(actual).isEqualTo(expected);
     assertThatIllegalStateException().isThrownBy(() -> cursor.transformNext(actual, 0, DEGREE));
+  }
+
+  /** The key of all ones is the ring's unit, so the mask is {@code a} itself. */
+  @ParameterizedTest
+  @MethodSource(Fixtures.EDGE_MODULI)
+  void laterSegmentsHaveOwnStreamsOrContinueTheSingleStream(Modulus modulus) throws Exception {
+    int q = modulus.getValue();
+    int[] key = new int[DEGREE];
+    Arrays.fill(key, 1);
+    Segment segment = Segment.split(2 * Segment.LENGTH + Mask.GROUP_LENGTH).getLast();
+    var singleStream = new ReferenceStream(Fixtures.SPEC_HASH, "nareva/mask/v2");
+    for (int start = 0; start < segment.start(); start += Mask.GROUP_LENGTH) {
+      var _ = singleStream.readGroup(q);
+    }
+    var ownStream = new ReferenceStream(Fixtures.SPEC_HASH, "nareva/mask/v2", segment.index());
+
+    assertThat(computeFirstLane(Mask.withSingleStream(modulus, Fixtures.SPEC_HASH), key, segment))
+        .isEqualTo(interpolateCoefficients(selectLane(singleStream.readGroup(q), 0), q));
+    assertThat(computeFirstLane(new Mask(modulus, Fixtures.SPEC_HASH), key, segment))
+        .isEqualTo(interpolateCoefficients(selectLane(ownStream.readGroup(q), 0), q));
+  }
+
+  private static int[] computeFirstLane(Mask mask, int[] key, Segment segment) {
+    int[] values = new int[segment.length()];
+    mask.startApplying(key, segment).transformNext(values, 0, values.length);
+    return selectLane(values, 0);
   }
 
   @Test

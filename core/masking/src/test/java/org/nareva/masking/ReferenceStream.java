@@ -13,11 +13,17 @@ import javax.crypto.spec.SecretKeySpec;
 /** The keystream of docs/design/masking.md, one AES block at a time. */
 final class ReferenceStream {
   private final Cipher cipher;
+  private final long substream;
   private ByteBuffer block = ByteBuffer.allocate(0);
   private long counter;
 
-  @SuppressWarnings("InsecureCryptoUsage") // ECB is the raw block cipher under the counter mode.
   ReferenceStream(byte[] seed, String label) throws GeneralSecurityException {
+    this(seed, label, 0);
+  }
+
+  @SuppressWarnings("InsecureCryptoUsage") // ECB is the raw block cipher under the counter mode.
+  ReferenceStream(byte[] seed, String label, long substream) throws GeneralSecurityException {
+    this.substream = substream;
     byte[] labelBytes = label.getBytes(UTF_8);
     ByteBuffer input = ByteBuffer.allocate(4 + labelBytes.length + seed.length);
     input.putInt(labelBytes.length).put(labelBytes).put(seed);
@@ -28,7 +34,7 @@ final class ReferenceStream {
 
   long readWord() {
     if (!block.hasRemaining()) {
-      byte[] counterBlock = ByteBuffer.allocate(16).putLong(8, counter++).array();
+      byte[] counterBlock = ByteBuffer.allocate(16).putLong(substream).putLong(counter++).array();
       block = ByteBuffer.wrap(cipher.update(counterBlock)).order(ByteOrder.LITTLE_ENDIAN);
     }
     return Integer.toUnsignedLong(block.getInt());

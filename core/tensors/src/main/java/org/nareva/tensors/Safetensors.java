@@ -25,7 +25,7 @@ public final class Safetensors {
 
   /** Copies {@code count} values between a chunk and a vector, starting at the vector's index. */
   private interface ChunkCopier {
-    void copy(ByteBuffer chunk, int index, int count);
+    void copy(ByteBuffer chunk, int index, int count) throws IOException;
   }
 
   private Safetensors() {}
@@ -109,12 +109,22 @@ public final class Safetensors {
 
   /** Writes every tensor as F32. */
   public static void writeFloats(OutputStream output, FloatTensors tensors) throws IOException {
-    SafetensorsHeader.write(output, tensors.layout(), DataType.F32, tensors.metadata());
-    float[] values = tensors.values();
+    writeFloats(output, tensors.layout(), tensors.metadata(), FloatSource.wrap(tensors.values()));
+  }
+
+  /** As {@link #writeFloats(OutputStream, FloatTensors)}, in bounded memory. */
+  public static void writeFloats(
+      OutputStream output, TensorLayout layout, Map<String, String> metadata, FloatSource source)
+      throws IOException {
+    SafetensorsHeader.write(output, layout, DataType.F32, metadata);
+    float[] values = new float[Math.min(CHUNK_VALUE_COUNT, source.getLength())];
     writeChunks(
         output,
-        values.length,
-        (chunk, index, count) -> chunk.asFloatBuffer().put(values, index, count));
+        source.getLength(),
+        (chunk, index, count) -> {
+          source.read(index, values, 0, count);
+          chunk.asFloatBuffer().put(values, 0, count);
+        });
   }
 
   /** Writes a file with one I32 vector. */

@@ -42,7 +42,7 @@ public record InitialModel(FloatTensors tensors, String sha256) {
     return model.tensors;
   }
 
-  static Path getFile(Path rosterFile) {
+  public static Path getFile(Path rosterFile) {
     return rosterFile.resolveSibling("initial.safetensors");
   }
 

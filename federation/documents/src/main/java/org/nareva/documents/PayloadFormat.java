@@ -2,6 +2,9 @@ package org.nareva.documents;
 
 import static org.nareva.documents.Documents.require;
 
+import org.nareva.masking.Segment;
+import org.nareva.tensors.SegmentPool;
+import org.nareva.tensors.ChannelChunks;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -36,7 +39,7 @@ import org.nareva.tensors.RiceCode;
  */
 public final class PayloadFormat {
   /** 128 KiB of values, and at most as much packed. */
-  static final int CHUNK_LENGTH = 2 * Mask.GROUP_LENGTH;
+  static final int CHUNK_LENGTH = Segment.CHUNK_LENGTH;
 
   private PayloadFormat() {}
 
@@ -109,13 +112,14 @@ public final class PayloadFormat {
       ShareBundle bundle = readTrailer(channel, spec, headers.size());
       verifyShares(bundle, spec, headers);
       Fingerprint fingerprint = spec.createFingerprint();
-      int[] actual = new int[Fingerprint.LENGTH];
-      readVector(
-          channel,
-          spec,
-          PayloadKind.fromSiteCount(headers.size()),
-          (values, offset, count) ->
-              fingerprint.accumulate(actual, values, count, offset / Ring.DEGREE));
+      var vector =
+          new PackedVector(channel, spec.createPacking(PayloadKind.fromSiteCount(headers.size())));
+      int[] actual =
+          SegmentPool.map(
+                  Segment.split(spec.getPaddedLength()),
+                  segment -> computeFingerprint(vector, segment, fingerprint))
+              .stream()
+              .reduce(new int[Fingerprint.LENGTH], fingerprint::add);
       require(
           Arrays.equals(actual, SiteHeader.sumFingerprints(headers, spec)),
           Reason.FINGERPRINT_MISMATCH,
@@ -123,6 +127,18 @@ public final class PayloadFormat {
           headers.size());
       return bundle;
     }
+  }
+
+  private static int[] computeFingerprint(
+      PackedVector vector, Segment segment, Fingerprint fingerprint) throws IOException {
+    int[] sum = new int[Fingerprint.LENGTH];
+    int[] values = new int[Math.min(CHUNK_LENGTH, segment.length())];
+    for (int start = segment.start(); start < segment.end(); start += CHUNK_LENGTH) {
+      int count = Math.min(CHUNK_LENGTH, segment.end() - start);
+      vector.read(start, values, 0, count);
+      fingerprint.accumulate(sum, values, count, start / Ring.DEGREE);
+    }
+    return sum;
   }
 
   /** Adds the payload's vector to {@code sum}. After an exception, {@code sum} is undefined. */
@@ -268,7 +284,7 @@ public final class PayloadFormat {
         size,
         vectorSize);
     ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(size - vectorSize));
-    readFully(channel, buffer, vectorSize);
+    ChannelChunks.readFully(channel, vectorSize, buffer);
     ByteString trailer = UnsafeByteOperations.unsafeWrap(buffer.array());
     return Documents.parse(ShareBundle.parser(), trailer, trailer.size(), "payload trailer");
   }
@@ -276,35 +292,13 @@ public final class PayloadFormat {
   private static void readVector(
       FileChannel channel, RoundSpec spec, PayloadKind kind, ChunkConsumer consumer)
       throws IOException {
-    Packing packing = spec.createPacking(kind);
+    var vector = new PackedVector(channel, spec.createPacking(kind));
     int length = spec.getPaddedLength();
-    ByteBuffer buffer = ByteBuffer.wrap(allocateChunk(spec, packing));
     int[] values = new int[Math.min(CHUNK_LENGTH, length)];
-    long position = 0;
     for (int offset = 0; offset < length; offset += CHUNK_LENGTH) {
       int count = Math.min(CHUNK_LENGTH, length - offset);
-      int size = Math.toIntExact(packing.getPackedSize(count));
-      readFully(channel, buffer.clear().limit(size), position);
-      position += size;
-      try {
-        packing.unpack(buffer.flip(), values, 0, count);
-      } catch (IllegalArgumentException e) {
-        throw new RefusedException(
-            Reason.MALFORMED,
-            "the payload has a value outside the modulus at or after index " + offset);
-      }
+      vector.read(offset, values, 0, count);
       consumer.accept(values, offset, count);
-    }
-  }
-
-  private static void readFully(FileChannel channel, ByteBuffer buffer, long start)
-      throws IOException {
-    while (buffer.hasRemaining()) {
-      long position = start + buffer.position();
-      if (channel.read(buffer, position) < 0) {
-        throw new RefusedException(
-            Reason.MALFORMED, "the payload is truncated at byte " + position);
-      }
     }
   }
 

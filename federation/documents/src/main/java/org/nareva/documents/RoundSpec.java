@@ -351,7 +351,10 @@ public final class RoundSpec {
 
   public Mask createMask() {
     boolean isSeededBySpec = message.getMechanism() <= FORMAT_2_MECHANISM;
-    return new Mask(modulus, isSeededBySpec ? hash.toByteArray() : getMaskTerms().createSeed());
+    byte[] seed = isSeededBySpec ? hash.toByteArray() : getMaskTerms().createSeed();
+    return message.getMechanism() <= EVALUATION_MECHANISM
+        ? Mask.withSingleStream(modulus, seed)
+        : new Mask(modulus, seed);
   }
 
   public MaskTerms getMaskTerms() {

@@ -1,5 +1,6 @@
 package org.nareva.bench.cluster;
 
+import org.nareva.bench.workload.DenseModel;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -65,17 +66,23 @@ public record FederationPlanner(Workload workload, Map<String, Iterator<Endpoint
         Settings.DEFAULT_CLIP_NORM,
         ServerOptimizer.computeDefaultRate(
             Settings.DEFAULT_CLIP_NORM, workload.getSiteCount(), workload.budget().plannedRounds()),
-        switch (workload.trainer()) {
-          case RANDOM -> Optimizer.AVERAGING;
-          case READMISSION ->
-              workload.unit() == PrivacyUnit.PATIENT ? Optimizer.NEWTON : Optimizer.CALIBRATED;
-        },
+        selectOptimizer(workload),
         TrainingSettings.DEFAULT,
         /* records= */ null,
         schedule,
-        /* initialModelSha256= */ null,
+        workload.model() == Workload.ModelKind.DENSE ? new DenseModel(workload).computeHash() : null,
         workload.unit(),
         /* wideSums= */ false);
+  }
+
+  private static Optimizer selectOptimizer(Workload workload) {
+    if (workload.trainer() == Workload.TrainerKind.RANDOM) {
+      return Optimizer.AVERAGING;
+    }
+    if (workload.unit() == PrivacyUnit.PATIENT) {
+      return Optimizer.NEWTON;
+    }
+    return workload.model() == Workload.ModelKind.DENSE ? Optimizer.AVERAGING : Optimizer.CALIBRATED;
   }
 
   /** The read API is on loopback until it gets its credentials. */

@@ -75,7 +75,7 @@ final class HostedRun implements AutoCloseable {
     events = new EventQueue(plan.epoch());
     network = new Network(workload);
     try {
-      new Installer(directory, network).install(plan);
+      new Installer(directory, network).install(plan, workload);
       FsyncAgent.writeJar(directory.getAgentJar());
     } catch (IOException | RuntimeException e) {
       network.close();

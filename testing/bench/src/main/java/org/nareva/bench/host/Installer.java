@@ -1,5 +1,10 @@
 package org.nareva.bench.host;
 
+import java.io.OutputStream;
+import org.nareva.bench.workload.DenseModel;
+import org.nareva.bench.workload.Workload;
+import org.nareva.config.InitialModel;
+import org.nareva.config.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +30,7 @@ record Installer(WorkDirectory directory, Network network) {
   private static final TomlMapper TOML = new TomlMapper();
   private static final Pattern FILE_NAME = Pattern.compile("(nodes/[a-z][\\w-]*/)?[a-z][\\w.-]*");
 
-  void install(HostRequest.Install plan) throws IOException {
+  void install(HostRequest.Install plan, Workload workload) throws IOException {
     Files.createDirectories(directory.getLogDirectory());
     // Its absence after a restart means that the disk was lost.
     DurableFiles.createDirectories(directory.dataPath());
@@ -43,6 +48,14 @@ record Installer(WorkDirectory directory, Network network) {
       Path file = federation.resolve(entry.getKey());
       Files.createDirectories(file.resolveSibling(""));
       Files.write(file, Base64.getDecoder().decode(entry.getValue()));
+    }
+    if (workload.model() == Workload.ModelKind.DENSE
+        && plan.processes().stream()
+            .anyMatch(process -> process.role() == Role.NATIONAL || process.role() == Role.SITE)) {
+      Path file = InitialModel.getFile(directory.getFederation().getRosterFile());
+      try (OutputStream output = Files.newOutputStream(file)) {
+        new DenseModel(workload).write(output);
+      }
     }
     for (ProcessPlan process : plan.processes()) {
       for (String nodeId : process.nodeIds()) {

@@ -26,6 +26,7 @@ public record Workload(
     @Nullable Duration siteTimeout,
     int regionalReplicas,
     int nationalReplicas,
+    ModelKind model,
     TrainerKind trainer,
     PrivacyUnit unit,
     Range records,
@@ -42,6 +43,11 @@ public record Workload(
     boolean sitesRead,
     List<Fault> faults,
     Expectations expectations) {
+  public enum ModelKind {
+    SPARSE,
+    DENSE
+  }
+
   public enum TrainerKind {
     RANDOM,
     READMISSION

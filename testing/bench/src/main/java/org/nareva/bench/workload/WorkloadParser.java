@@ -2,6 +2,7 @@ package org.nareva.bench.workload;
 
 import static org.nareva.bench.workload.InvalidWorkloadException.require;
 
+import org.nareva.bench.workload.Workload.ModelKind;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -30,7 +31,7 @@ public final class WorkloadParser {
   private static final String[] FIELD_NAMES =
       """
       description seed regions dimension rounds period_s deadline_s idle_s site_timeout_s
-      regional_replicas national_replicas trainer records train_s epsilon delta budget_rounds
+      regional_replicas national_replicas model trainer records train_s epsilon delta budget_rounds
       min_sites floor_fraction link_mbit_s link_rtt_ms national_rtt_ms stragglers dropouts readers
       sites_read unit faults expect
       """
@@ -77,7 +78,7 @@ public final class WorkloadParser {
         root.find("description").map(Field::asText).orElse(""),
         root.find("seed").map(Field::asLong).orElse(0L),
         regions,
-        root.find("dimension").map(f -> f.asInt(1, 500_000_000)).orElse(4_000_000),
+        root.find("dimension").map(f -> f.asInt(1, 1_000_000_000)).orElse(4_000_000),
         rounds,
         root.find("period_s").map(f -> f.asSeconds(0)).orElse(Duration.ZERO),
         root.find("deadline_s").map(f -> f.asSeconds(0.001)).orElse(Duration.ofMinutes(2)),
@@ -85,6 +86,7 @@ public final class WorkloadParser {
         root.find("site_timeout_s").map(f -> f.asSeconds(0.001)).orElse(null),
         root.find("regional_replicas").map(f -> f.asInt(1, 9)).orElse(3),
         root.find("national_replicas").map(f -> f.asInt(1, 9)).orElse(3),
+        root.find("model").map(f -> f.asEnum(ModelKind.class)).orElse(ModelKind.SPARSE),
         root.find("trainer").map(f -> f.asEnum(TrainerKind.class)).orElse(TrainerKind.RANDOM),
         root.find("unit").map(f -> f.asEnum(PrivacyUnit.class)).orElse(PrivacyUnit.HOSPITAL),
         root.find("records").map(f -> parseRange(f, 1, 1e9)).orElse(new Range(20_000, 400_000)),
