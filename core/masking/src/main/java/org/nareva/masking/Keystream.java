@@ -122,7 +122,8 @@ public final class Keystream implements RandomGenerator {
 
   /**
    * Fills {@code target} with signed words that are exactly uniform mod q. The few words above the
-   * last whole multiple of q are replaced in order, which needs no compaction. Returns the number of words read.
+   * last whole multiple of q are replaced in order, which needs no compaction. Returns the number
+   * of words read.
    */
   int fillUniformWords(Modulus modulus, int[] target) {
     int q = modulus.getValue();

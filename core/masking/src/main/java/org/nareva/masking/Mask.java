@@ -2,8 +2,8 @@ package org.nareva.masking;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds or subtracts {@code a * key}, where the public ring elements {@code a} are expanded from a
@@ -72,9 +72,9 @@ public final class Mask {
   }
 
   /**
-   * Returns the sum mod q of {@code a * key} over the whole groups that cover {@code segment}. It expands
-   * {@code a} again but runs no NTT, so it checks a computed mask. docs/design/masking.md has the
-   * derivation.
+   * Returns the sum mod q of {@code a * key} over the whole groups that cover {@code segment}. It
+   * expands {@code a} again but runs no NTT, so it checks a computed mask. docs/design/masking.md
+   * has the derivation.
    */
   int computeChecksum(int[] key, Segment segment) {
     Keystream publicStream = createPublicStream(segment);

@@ -2,9 +2,6 @@ package org.nareva.documents;
 
 import static org.nareva.documents.Documents.require;
 
-import org.nareva.masking.Segment;
-import org.nareva.tensors.SegmentPool;
-import org.nareva.tensors.ChannelChunks;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -22,13 +19,16 @@ import org.nareva.masking.Mask;
 import org.nareva.masking.Modulus;
 import org.nareva.masking.Packing;
 import org.nareva.masking.Ring;
+import org.nareva.masking.Segment;
 import org.nareva.masking.Vectors;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.SiteShares;
+import org.nareva.tensors.ChannelChunks;
 import org.nareva.tensors.RiceCode;
+import org.nareva.tensors.SegmentPool;
 
 /**
  * The file that a site or a region uploads: the masked vector, packed at the width of its {@link

@@ -1,6 +1,5 @@
 package org.nareva.bench.cluster;
 
-import org.nareva.bench.workload.DenseModel;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.nareva.bench.control.ProcessPlan;
+import org.nareva.bench.workload.DenseModel;
 import org.nareva.bench.workload.SiteIndex;
 import org.nareva.bench.workload.SitePlan;
 import org.nareva.bench.workload.Workload;
@@ -70,7 +70,9 @@ public record FederationPlanner(Workload workload, Map<String, Iterator<Endpoint
         TrainingSettings.DEFAULT,
         /* records= */ null,
         schedule,
-        workload.model() == Workload.ModelKind.DENSE ? new DenseModel(workload).computeHash() : null,
+        workload.model() == Workload.ModelKind.DENSE
+            ? new DenseModel(workload).computeHash()
+            : null,
         workload.unit(),
         /* wideSums= */ false);
   }
@@ -82,7 +84,9 @@ public record FederationPlanner(Workload workload, Map<String, Iterator<Endpoint
     if (workload.unit() == PrivacyUnit.PATIENT) {
       return Optimizer.NEWTON;
     }
-    return workload.model() == Workload.ModelKind.DENSE ? Optimizer.AVERAGING : Optimizer.CALIBRATED;
+    return workload.model() == Workload.ModelKind.DENSE
+        ? Optimizer.AVERAGING
+        : Optimizer.CALIBRATED;
   }
 
   /** The read API is on loopback until it gets its credentials. */

@@ -1,11 +1,7 @@
 package org.nareva.bench.host;
 
-import java.io.OutputStream;
-import org.nareva.bench.workload.DenseModel;
-import org.nareva.bench.workload.Workload;
-import org.nareva.config.InitialModel;
-import org.nareva.config.Role;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -16,8 +12,12 @@ import org.nareva.bench.control.HostRequest;
 import org.nareva.bench.control.ProcessPlan;
 import org.nareva.bench.control.WorkDirectory;
 import org.nareva.bench.history.Recorder;
+import org.nareva.bench.workload.DenseModel;
+import org.nareva.bench.workload.Workload;
 import org.nareva.config.FederationDirectory;
+import org.nareva.config.InitialModel;
 import org.nareva.config.NodeConfig;
+import org.nareva.config.Role;
 import org.nareva.storage.DurableFiles;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.toml.TomlMapper;

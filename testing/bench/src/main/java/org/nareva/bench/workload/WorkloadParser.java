@@ -2,7 +2,6 @@ package org.nareva.bench.workload;
 
 import static org.nareva.bench.workload.InvalidWorkloadException.require;
 
-import org.nareva.bench.workload.Workload.ModelKind;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -11,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.nareva.bench.workload.Workload.Expectations;
+import org.nareva.bench.workload.Workload.ModelKind;
 import org.nareva.bench.workload.Workload.Range;
 import org.nareva.bench.workload.Workload.RoundRegion;
 import org.nareva.bench.workload.Workload.Stragglers;
