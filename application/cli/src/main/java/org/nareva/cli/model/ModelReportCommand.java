@@ -5,10 +5,12 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nareva.cli.common.Output;
 import org.nareva.model.evaluation.PrivateEvaluation;
 import org.nareva.model.evaluation.PrivateEvaluation.Estimate;
+import org.nareva.model.patient.EvaluationQuery;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -63,6 +65,9 @@ final class ModelReportCommand extends VersionCommand {
               formatEstimate(bin.observedRate())));
     }
     Output.printTable(out, bins);
+    out.printf(
+        "%nIn the AUC and this curve, one patient counts as at most about %d similar records.%n",
+        Objects.requireNonNullElse(evaluation.recordLimit(), EvaluationQuery.MIN_RECORD_LIMIT));
     return ExitCode.OK;
   }
 

@@ -75,7 +75,7 @@ final class HostedRun implements AutoCloseable {
     events = new EventQueue(plan.epoch());
     network = new ShardedNetwork(workload, directory);
     try {
-      new Installer(directory, network).install(plan);
+      new Installer(directory, network).install(plan, workload);
       FsyncAgent.writeJar(directory.getAgentJar());
     } catch (IOException | RuntimeException e) {
       network.close();
