@@ -138,7 +138,8 @@ final class OutageGenerator {
     for (int offset = sampler.drawInt(0, 1); offset >= 0; offset--) {
       String action = sampler.drawElement(List.of("kill", "pause", "isolate", "partition"));
       ObjectNode fault =
-          addFault(action, formatRegion((region + offset) % regionCount, "all"), drawRegionalTrigger());
+          addFault(
+              action, formatRegion((region + offset) % regionCount, "all"), drawRegionalTrigger());
       if (action.equals("partition")) {
         fault.putArray("from").add("national:all");
       }

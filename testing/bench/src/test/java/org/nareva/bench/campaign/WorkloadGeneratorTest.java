@@ -54,7 +54,7 @@ class WorkloadGeneratorTest {
   @Test
   void outagesHaveTheOtherActionsAndLeaveMembersDown() {
     List<Fault> faults =
-        LongStream.rangeClosed(1, 100)
+        LongStream.rangeClosed(1, 160)
             .mapToObj(OutageGenerator::generateWorkload)
             .flatMap(json -> WorkloadGenerator.parseWorkload(json).faults().stream())
             .toList();
