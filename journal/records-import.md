@@ -24,3 +24,18 @@ deleted, created again and killed is then mistaken for a renamed one if its dire
 Earlier releases read undeclared multi-line cells. An unattended import now takes each line as a row, because both readings have the same bytes and only one can be safe.
 
 `records import` took 5.0, 7.6 and 5.5 s for 400,000 generated rows of 8 columns, and 21.5 s for 4,000,000, in under 200 MB. The 32 cores had a load of over 100 from other jobs.
+
+## The remaining misreadings
+
+The constraint: whether a site takes part, and how it reads other patients' rows, must not depend on one patient's rows. A local alert may.
+
+| Input | Result |
+| --- | --- |
+| Two stray quotes in a row | Fixed. The splitter reported only the first, which could be in an unread column. |
+| An undeclared line break in a cell | Any open quote now raises the alert; before, a cell whose lines all had the right field count raised none. The lines still count as rows: they have the bytes of other patients' rows between two stray quotes. |
+| A second header with the same names in another order | Fixed: it applies to the rows below. Each of its fields is a column name, its id too, so no patient owns it. Rejecting the file was the other option, and loses a readable export. |
+| A second header with new names | No fix. A row with an id and words in its typed cells looks the same, and would let one patient change all later rows. |
+| Every row ends with a separator | No fix. Declining "if no row is valid", or above any fraction, has neighbors on both sides of its threshold. Reading each such row by itself misreads a shifted one whose last cell is empty: with a missing label and an unquoted comma, the flag before the label becomes the label. That would turn an alerted waste into a wrong record. |
+| Totals with a count in the id column | No fix. The row is a valid record. Comparing it with the count or sums of the rows above makes it depend on every other patient. |
+| `250.0` without a code system | No fix in one cell, since pandas writes the integer 470 as `470.0`. Deciding by the column lets one patient's `250.01` change everybody's features, and lets two hospitals differ. |
+| A recreated, killed export whose directory then changes | No fix: its inode and times equal those of a correct rename, as above. A partial file at the first start has no earlier state to compare with. |

@@ -13,7 +13,7 @@ final class CsvSource implements RowSource {
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final int MAX_HEADER_ROW = 100;
 
-  private static final String OPEN_QUOTE =
+  static final String OPEN_QUOTE =
       "a quote is not closed; declare multiline_cells = true if cells have line breaks, or"
           + " quoting = false if quotes are text";
   private static final String TRAILING_SEPARATOR_ADVICE =
@@ -118,7 +118,7 @@ final class CsvSource implements RowSource {
           line, declaration.multilineCells() ? "a quote is not closed" : OPEN_QUOTE);
     }
     if (matchesHeader) {
-      return new Row(line, values.subList(0, names.size()), null, fields.strayQuoteIndex());
+      return new Row(line, values.subList(0, names.size()), null, fields.strayQuoteIndices(), fields.hasOpenQuote());
     }
     return Row.createMalformed(
         line,

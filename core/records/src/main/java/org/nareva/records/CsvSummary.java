@@ -23,6 +23,7 @@ public final class CsvSummary {
   private long truncatedPatientCount;
   private @Nullable SkippedRow firstInvalidLabel;
   private @Nullable String firstError;
+  private @Nullable String firstAlert;
 
   CsvSummary() {}
 
@@ -49,6 +50,9 @@ public final class CsvSummary {
             problem ->
                 messages.addFirst(
                     "the records are unusable, and releases on them waste budget: " + problem));
+    if (firstAlert != null) {
+      messages.add(firstAlert);
+    }
     examples.forEach(row -> messages.add("skipped " + row));
     if (skippedRowCount > examples.size()) {
       messages.add("skipped " + (skippedRowCount - examples.size()) + " more rows");
@@ -87,6 +91,18 @@ public final class CsvSummary {
     if (firstError == null) {
       firstError = message;
     }
+  }
+
+  /** Records a result for {@link #findAlert}. */
+  void addAlert(String message) {
+    if (firstAlert == null) {
+      firstAlert = message;
+    }
+  }
+
+  /** Returns {@link #findProblem}, or else a possible misreading that rejects no file. */
+  Optional<String> findAlert() {
+    return findProblem().or(() -> Optional.ofNullable(firstAlert));
   }
 
   private static String describeCell(long line, String column, String detail) {

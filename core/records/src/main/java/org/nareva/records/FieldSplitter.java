@@ -19,10 +19,10 @@ final class FieldSplitter {
   /**
    * The result of a split.
    *
-   * @param strayQuoteIndex the first field whose opening quote is text, or -1
+   * @param strayQuoteIndices the fields whose opening quote is text
    * @param hasOpenQuote whether such a field had no further quote, so that it may continue below
    */
-  record Fields(List<String> values, int strayQuoteIndex, boolean hasOpenQuote) {}
+  record Fields(List<String> values, List<Integer> strayQuoteIndices, boolean hasOpenQuote) {}
 
   private final char separator;
   private final boolean hasQuoting;
@@ -35,7 +35,7 @@ final class FieldSplitter {
   Fields splitLine(String firstLine, Continuation continuation) throws IOException {
     var text = new StringBuilder(firstLine);
     List<String> values = new ArrayList<>();
-    int strayQuoteIndex = -1;
+    List<Integer> strayQuoteIndices = new ArrayList<>();
     boolean hasOpenQuote = false;
     int end = -1;
     do {
@@ -49,7 +49,7 @@ final class FieldSplitter {
           continue;
         }
         hasOpenQuote |= closing < 0 || text.length() > firstLine.length();
-        strayQuoteIndex = strayQuoteIndex < 0 ? values.size() : strayQuoteIndex;
+        strayQuoteIndices.add(values.size());
       }
       end = start;
       while (!isFieldEnd(text, end)) {
@@ -57,7 +57,7 @@ final class FieldSplitter {
       }
       values.add(text.substring(start, end));
     } while (end < text.length());
-    return new Fields(values, strayQuoteIndex, hasOpenQuote);
+    return new Fields(values, strayQuoteIndices, hasOpenQuote);
   }
 
   /** Returns the index of the first quote from {@code start} that is not doubled, or -1. */

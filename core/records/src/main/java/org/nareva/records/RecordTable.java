@@ -1,5 +1,6 @@
 package org.nareva.records;
 
+import java.util.Set;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.EOFException;
@@ -20,7 +21,7 @@ import org.nareva.records.SkippedRow.Kind;
 
 /**
  * The one reader of records: a pass over the typed rows of an export or a snapshot. Each row's
- * result depends on that row, the header and the declaration only. This is step 1 of
+ * result depends on that row, its header and the declaration only. This is step 1 of
  * docs/design/patient-unit-proof.md.
  */
 final class RecordTable implements Closeable {
@@ -49,6 +50,9 @@ final class RecordTable implements Closeable {
   private final int idField;
 
   private final String idName;
+
+  /** Below a header that reorders the first one: each name's field. Otherwise null. */
+  private @Nullable List<Integer> fieldOrder;
 
   private RecordTable(
       String inputName,
@@ -183,7 +187,10 @@ final class RecordTable implements Closeable {
       if (row.error() != null) {
         rejectRow(new SkippedRow(row.line(), Kind.MALFORMED, null, row.error()), skippedRows);
       } else if (source.isTyped() || hasNumber(row) || !handleHeader(row, skippedRows)) {
-        visitRow(row, visitor, skippedRows);
+        if (row.hasOpenQuote()) {
+          summary.addAlert("line " + row.line() + ": " + CsvSource.OPEN_QUOTE);
+        }
+        visitRow(fieldOrder == null ? row : row.reorderFields(fieldOrder), visitor, skippedRows);
         if (ambiguousLine == 0
             && numbers.isRowAmbiguous()
             && !numbers.doesRowContradictNotation()) {
@@ -229,7 +236,7 @@ final class RecordTable implements Closeable {
       for (int index = 0; index < cells.length; index++) {
         TypedColumn column = columns.get(index);
         name = column.name;
-        if (column.fieldIndex == row.strayQuoteIndex()) {
+        if (row.strayQuoteIndices().contains(column.fieldIndex)) {
           throw new InvalidCellException(
               "the cell starts with a quote that does not enclose it; if quotes are text, declare"
                   + " quoting = false");
@@ -273,6 +280,12 @@ final class RecordTable implements Closeable {
             .map(field -> CellText.normalizeColumnName(field.replace("\"", "")))
             .toList();
     if (cells.equals(names)) {
+      fieldOrder = null;
+      return true;
+    }
+    // Its id field holds a column name, so this is no patient's row and may affect the next ones.
+    if (mode == ReadMode.UNATTENDED && Set.copyOf(cells).size() == names.size() && Set.copyOf(names).containsAll(cells)) {
+      fieldOrder = names.stream().map(cells::indexOf).toList();
       return true;
     }
     long nameCount = 0;

@@ -13,15 +13,26 @@ interface RowSource extends Closeable {
    * @param line its first line in a CSV file, or its number from 1 in any other source
    * @param fields one for each name, unless there is an {@code error}
    * @param error why the row does not have the table's structure
-   * @param strayQuoteIndex the first field whose opening quote was read as text, or -1
+   * @param strayQuoteIndices the fields whose opening quote was read as text
+   * @param hasOpenQuote whether the next line may continue such a field
    */
-  record Row(long line, List<String> fields, @Nullable String error, int strayQuoteIndex) {
+  record Row(long line, List<String> fields, @Nullable String error, List<Integer> strayQuoteIndices, boolean hasOpenQuote) {
     Row(long line, List<String> fields) {
-      this(line, fields, null, -1);
+      this(line, fields, null, List.of(), /* hasOpenQuote= */ false);
     }
 
     static Row createMalformed(long line, String error) {
-      return new Row(line, List.of(), error, -1);
+      return new Row(line, List.of(), error, List.of(), /* hasOpenQuote= */ false);
+    }
+
+    /** Returns the row whose field {@code index} is this one's {@code sourceIndices.get(index)}. */
+    Row reorderFields(List<Integer> sourceIndices) {
+      return new Row(
+          line,
+          sourceIndices.stream().map(fields::get).toList(),
+          error,
+          strayQuoteIndices.stream().map(sourceIndices::indexOf).toList(),
+          hasOpenQuote);
     }
   }
 

@@ -14,7 +14,7 @@ public record SkippedRow(
   public enum Kind {
     /** A wrong field count or an open quote. */
     MALFORMED,
-    /** An unattended pass still applies the first header below it. */
+    /** It has other names. An unattended pass still applies the previous header below it. */
     SECOND_HEADER,
     INVALID_LABEL,
     INVALID

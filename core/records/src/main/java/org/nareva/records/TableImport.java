@@ -117,7 +117,7 @@ public final class TableImport {
             summary.getRecordCount(),
             summary.getInvalidRowCount(),
             summary.listWarnings(),
-            problem);
+            summary.findAlert().orElse(null));
     return new Result(Snapshot.write(directory, manifest), profiles);
   }
 

@@ -141,13 +141,41 @@ class PatientRowsTest {
   }
 
   @Test
+  void readsRowsByAHeaderThatMovesAColumn() throws IOException {
+    String reordered = "code,label,MRN\n470,0,2\n\"B\"C,0,3\n";
+
+    assertThat(readIds("mrn,code,label\n1,A,1\n" + reordered + "mrn,code,label\n4,A,1"))
+        .containsExactly("1", "2", "4");
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "one row must not decide how an unattended import reads the others",
+      value = "a line with new names may be a patient's row, which must not affect the others",
       withExceptions = MultipleFailuresError.class)
   void readsNoRowByTheWrongHeader() throws IOException {
-    List<String> ids = readIds("mrn,code,label\n1,A,1\ncode,mrn,label\n470,2,0\n");
+    List<String> ids = readIds("mrn,code,label\n1,A,1\ndx,patient,label\n470,2,0\n");
 
     assertSoftly(softly -> softly.assertThat(ids).doesNotContain("470"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a row between two stray quotes has the same bytes",
+      withExceptions = MultipleFailuresError.class)
+  void lineOfAnUndeclaredMultilineCellIsNoRecord() throws IOException {
+    List<String> ids = readIds("mrn,code,label,note\n9,A,1,\"copied:\n1,B,0,x\nend\"\n");
+
+    assertSoftly(softly -> softly.assertThat(ids).containsExactly("9"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a row that an unquoted separator has shifted has the same bytes",
+      withExceptions = MultipleFailuresError.class)
+  void readsRowsThatAllEndWithAnUndeclaredSeparator() throws IOException {
+    List<String> ids = readIds("mrn,code,label\n1,A,1,\n2,B,0,\n");
+
+    assertSoftly(softly -> softly.assertThat(ids).containsExactly("1", "2"));
   }
 
   private static List<String> createCells(Random random, String id, int fragmentCount) {

@@ -158,6 +158,35 @@ class TableImportTest {
   }
 
   @Test
+  void skipsARowWhoseSecondStrayQuoteIsInARequiredColumn() throws IOException {
+    Snapshot snapshot = importText("note,H/x,1,a,2,I10,1/\"x\"y,2,\"a\"b,3,I10,0", null);
+
+    assertThat(readRows(snapshot)).containsExactly("1,a,2,I10,1,1");
+    assertThat(snapshot.manifest().warnings()).singleElement().asString().contains("line 3, column \"ward\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void unattendedImportRaisesAnAlertForAnOpenQuote(boolean isByPatient) throws IOException {
+    String text = "mrn,ward,stay,dx,label,note\n1,a,2,I10,1,\"copied:\n2,a,3,I10,0,x\"\n";
+
+    Snapshot.Manifest manifest =
+        TableImport.importTable(
+                new RecordsInput.File(Files.writeString(directory.resolve("export"), text)),
+                Declaration.NONE,
+                new Target.BuiltIn(SCHEMA, isByPatient),
+                ReadMode.UNATTENDED,
+                Files.createDirectory(directory.resolve("snapshot")),
+                _ -> {})
+            .snapshot()
+            .manifest();
+
+    assertThat(manifest.skippedRowCount()).isZero();
+    assertThat(manifest.problem()).startsWith("line 2: a quote is not closed");
+    assertThat(manifest.warnings()).containsExactly(manifest.problem());
+  }
+
+  @Test
   void snapshotGivesTheRecordsOfItsExport() throws IOException {
     String text = "mrn;ward;stay;dx;label/01;a,b;<0,5;I10,J9;yes/2;\"x\"\"y\";1,234;;0/3;;NA;NA;0";
     Path snapshot = importText(text, null).directory();
