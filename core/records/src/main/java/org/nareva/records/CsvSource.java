@@ -118,7 +118,12 @@ final class CsvSource implements RowSource {
           line, declaration.multilineCells() ? "a quote is not closed" : OPEN_QUOTE);
     }
     if (matchesHeader) {
-      return new Row(line, values.subList(0, names.size()), null, fields.strayQuoteIndices(), fields.hasOpenQuote());
+      return new Row(
+          line,
+          values.subList(0, names.size()),
+          null,
+          fields.strayQuoteIndices(),
+          fields.hasOpenQuote());
     }
     return Row.createMalformed(
         line,

@@ -1,6 +1,5 @@
 package org.nareva.records;
 
-import java.util.Set;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.EOFException;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
@@ -284,7 +284,9 @@ final class RecordTable implements Closeable {
       return true;
     }
     // Its id field holds a column name, so this is no patient's row and may affect the next ones.
-    if (mode == ReadMode.UNATTENDED && Set.copyOf(cells).size() == names.size() && Set.copyOf(names).containsAll(cells)) {
+    if (mode == ReadMode.UNATTENDED
+        && Set.copyOf(cells).size() == names.size()
+        && Set.copyOf(names).containsAll(cells)) {
       fieldOrder = names.stream().map(cells::indexOf).toList();
       return true;
     }

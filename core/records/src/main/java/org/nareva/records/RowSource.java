@@ -16,7 +16,12 @@ interface RowSource extends Closeable {
    * @param strayQuoteIndices the fields whose opening quote was read as text
    * @param hasOpenQuote whether the next line may continue such a field
    */
-  record Row(long line, List<String> fields, @Nullable String error, List<Integer> strayQuoteIndices, boolean hasOpenQuote) {
+  record Row(
+      long line,
+      List<String> fields,
+      @Nullable String error,
+      List<Integer> strayQuoteIndices,
+      boolean hasOpenQuote) {
     Row(long line, List<String> fields) {
       this(line, fields, null, List.of(), /* hasOpenQuote= */ false);
     }

@@ -30,7 +30,8 @@ public record Snapshot(Path directory, Manifest manifest) {
    *
    * @param path of the table, or of an own trainer's copied records, relative to the directory
    * @param columns the table's; empty for a copy
-   * @param problem why the rows are unusable or may be misread. Only an unattended import accepts such rows.
+   * @param problem why the rows are unusable or may be misread. Only an unattended import accepts
+   *     such rows.
    */
   public record Manifest(
       @JsonProperty("format") int format,

@@ -162,7 +162,10 @@ class TableImportTest {
     Snapshot snapshot = importText("note,H/x,1,a,2,I10,1/\"x\"y,2,\"a\"b,3,I10,0", null);
 
     assertThat(readRows(snapshot)).containsExactly("1,a,2,I10,1,1");
-    assertThat(snapshot.manifest().warnings()).singleElement().asString().contains("line 3, column \"ward\"");
+    assertThat(snapshot.manifest().warnings())
+        .singleElement()
+        .asString()
+        .contains("line 3, column \"ward\"");
   }
 
   @ParameterizedTest
