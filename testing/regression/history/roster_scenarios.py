@@ -69,6 +69,7 @@ def replace_machine_without_leader(cluster, rng, group):
                 *("enrol", "request", directory, "--id", replaced.name, *role_options),
                 *("--address", f"127.0.0.1:{replaced.api_port}", "--root-public-key", cluster.root_key),
             )
+        shutil.copy(cluster.root / "initial.safetensors", directory)
         options = ["--replace", directory / f"{replaced.name}.request"] + ["--emergency"] * (group == "national")
         roster_file = faults.sign_roster(cluster, rng, *options)
         install_roster(cluster, replaced, roster_file)

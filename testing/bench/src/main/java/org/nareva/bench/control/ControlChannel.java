@@ -36,7 +36,7 @@ public final class ControlChannel {
 
   /** Passes each message to {@code handler} and returns once the peer has exited. */
   public <T extends Record> void receiveAll(Class<T> type, Consumer<T> handler) throws IOException {
-    for (Optional<T> message; (message = receive(type)).isPresent(); ) {
+    for (var message = receive(type); message.isPresent(); message = receive(type)) {
       handler.accept(message.get());
     }
   }

@@ -54,7 +54,7 @@ class WorkloadGeneratorTest {
   @Test
   void outagesHaveTheOtherActionsAndLeaveMembersDown() {
     List<Fault> faults =
-        LongStream.rangeClosed(1, 160)
+        LongStream.rangeClosed(1, 400)
             .mapToObj(OutageGenerator::generateWorkload)
             .flatMap(json -> WorkloadGenerator.parseWorkload(json).faults().stream())
             .toList();
