@@ -171,9 +171,17 @@ public final class GroupClient implements Upstream {
               Grant grant =
                   ReplicaCall.callUnary(
                       target, AggregatorGrpc.getRequestGrantMethod(), request, UNARY_TIMEOUT);
-              return sentAtNanos
-                  + TimeUnit.MILLISECONDS.toNanos(
-                      Math.clamp(grant.getValidityMillis(), 0, UNARY_TIMEOUT.toMillis()));
+              long expiryNanos =
+                  sentAtNanos
+                      + TimeUnit.MILLISECONDS.toNanos(
+                          Math.clamp(grant.getValidityMillis(), 0, UNARY_TIMEOUT.toMillis()));
+              if (System.nanoTime() - expiryNanos >= 0) {
+                var late =
+                    Refusals.toStatusException(
+                        new RefusedException(Reason.BUSY, "the grant expired before its arrival"));
+                throw late.getStatus().asException(late.getTrailers());
+              }
+              return expiryNanos;
             });
   }
 

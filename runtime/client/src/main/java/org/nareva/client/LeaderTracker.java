@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -24,7 +26,14 @@ final class LeaderTracker {
   /** A claim of leadership, and the route to the claimant. */
   record Leader(Replica replica, long term) {}
 
-  static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
+  private static final long MIN_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long MAX_PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int PROBE_INTERVAL_DIVISOR = 5;
+
+  /** A leader that answers a probe slowly is left alone for this multiple of that latency. */
+  private static final int PROBE_PAUSE_FACTOR = 8;
+
+  private static final long MAX_PROBE_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** Covers the TCP and TLS handshakes and the call, at a round trip of 6 s. */
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(25);
@@ -43,6 +52,7 @@ final class LeaderTracker {
   /** When the leader last showed progress, or its peers were last probed for a successor. */
   private final AtomicLong lastActivityNanos = new AtomicLong(System.nanoTime());
 
+  private volatile long probePauseEndNanos = System.nanoTime();
   private volatile @Nullable Throwable lastProbeFailure;
   private volatile long lastDirectProbeNanos = System.nanoTime();
 
@@ -124,13 +134,22 @@ final class LeaderTracker {
   }
 
   /**
-   * Probes for a successor of a slow leader, at most once in each {@link #PROBE_INTERVAL}. The
-   * probe of the leader itself lets the transport detect a stalled connection.
+   * Probes for a successor of a leader that has left a call waiting for {@code waitTime}. The
+   * interval grows with that time, since the leader may only be overloaded. The probe of the leader
+   * itself lets the transport detect a stalled connection.
    */
-  void probeForSuccessor() {
+  void probeForSuccessor(Duration waitTime) {
     long now = System.nanoTime();
     long last = lastActivityNanos.get();
-    if (now - last >= PROBE_INTERVAL.toNanos() && lastActivityNanos.compareAndSet(last, now)) {
+    long intervalNanos =
+        Math.clamp(
+            waitTime.toNanos() / PROBE_INTERVAL_DIVISOR,
+            MIN_PROBE_INTERVAL_NANOS,
+            MAX_PROBE_INTERVAL_NANOS);
+    Leader current = leader.get();
+    boolean isPaused =
+        now - probePauseEndNanos < 0 && current != null && !current.replica().isUnresponsive();
+    if (!isPaused && now - last >= intervalNanos && lastActivityNanos.compareAndSet(last, now)) {
       probeAll();
     }
   }
@@ -164,6 +183,7 @@ final class LeaderTracker {
     if (!probesInFlight.add(replica)) {
       return;
     }
+    long startNanos = System.nanoTime();
     try {
       replica
           .requestStatus(PROBE_TIMEOUT)
@@ -176,6 +196,9 @@ final class LeaderTracker {
                   failedProbes.remove(replica);
                   statusListener.accept(replica, status);
                   if (status.getLeader()) {
+                    if (isLeader(replica)) {
+                      pauseProbes(startNanos);
+                    }
                     acceptClaim(new Leader(replica, status.getTerm()));
                   } else if (usesRelays) {
                     considerRelay(replica, status);
@@ -187,6 +210,12 @@ final class LeaderTracker {
       probesInFlight.remove(replica);
       throw failure;
     }
+  }
+
+  private void pauseProbes(long probeStartNanos) {
+    long now = System.nanoTime();
+    long pauseNanos = Math.min(PROBE_PAUSE_FACTOR * (now - probeStartNanos), MAX_PROBE_PAUSE_NANOS);
+    probePauseEndNanos = now + ThreadLocalRandom.current().nextLong(pauseNanos / 2, pauseNanos + 1);
   }
 
   private Optional<Replica> findReplica(String id) {

@@ -91,7 +91,14 @@ final class Operation {
         if (refusal.isEmpty() || refusal.get().getReason() == Reason.NOT_LEADER) {
           tracker.invalidateLeader(replica);
         }
-        tracker.waitUntil(() -> tracker.hasSuccessor(replica, leader.term()), computeDelay());
+        Duration delay = computeDelay();
+        if (refusal.filter(Operation::isBusy).isPresent()) {
+          delay =
+              limitTimeout(
+                  Backoff.computeBusyDelay(
+                      Duration.ofNanos(System.nanoTime() - lastProgressNanos)));
+        }
+        tracker.waitUntil(() -> tracker.hasSuccessor(replica, leader.term()), delay);
       }
     }
   }
@@ -137,6 +144,10 @@ final class Operation {
         }
       }
     }
+  }
+
+  private static boolean isBusy(RefusedException refusal) {
+    return refusal.getReason() == Reason.BUSY || refusal.getReason() == Reason.ROUND_NOT_READY;
   }
 
   private boolean isFinalForRead(RefusedException refusal, Replica replica) {

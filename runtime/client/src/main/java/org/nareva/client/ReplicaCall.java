@@ -1,5 +1,6 @@
 package org.nareva.client;
 
+import com.google.common.collect.Comparators;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -40,7 +41,7 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
   /** A busy leader often takes longer than a probe interval; a silent one is replaced after 1 s. */
   static final Duration MIN_PROBE_DELAY = Duration.ofMillis(700);
 
-  static final Duration CHECK_INTERVAL = Duration.ofMillis(110);
+  private static final Duration MIN_CHECK_INTERVAL = Duration.ofMillis(110);
   private static final int BUFFERED_RESPONSE_COUNT = 2;
 
   private final Target target;
@@ -152,14 +153,21 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
       if (isSuperseded.getAsBoolean()) {
         throw Status.ABORTED.withDescription("the leader or its route has changed").asException();
       }
-      if (System.nanoTime() - startNanos > target.stallTimeout().toNanos()) {
+      Duration waitTime = Duration.ofNanos(System.nanoTime() - startNanos);
+      if (waitTime.compareTo(target.stallTimeout()) > 0) {
         throw Status.DEADLINE_EXCEEDED
             .withDescription("no progress for " + target.stallTimeout().toMillis() + " ms")
             .asException();
       }
-      tracker.probeForSuccessor();
-      timeout = CHECK_INTERVAL;
+      tracker.probeForSuccessor(waitTime);
+      timeout = computeCheckInterval(waitTime);
     }
+  }
+
+  /** Returns the time until a call that has waited for {@code waitTime} is checked again. */
+  static Duration computeCheckInterval(Duration waitTime) {
+    return Comparators.max(
+        MIN_CHECK_INTERVAL, Comparators.min(waitTime.dividedBy(10), MIN_PROBE_DELAY));
   }
 
   private final class Listener extends ClientCall.Listener<R> {

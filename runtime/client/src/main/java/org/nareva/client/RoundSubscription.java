@@ -46,6 +46,7 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   private ChildReport report = ChildReport.getDefaultInstance();
   private long viewChangedAtNanos;
   private Duration lastInterval = Duration.ZERO;
+  private int minIntervalMillis;
   private volatile boolean hasNewReport;
 
   public RoundSubscription(NodeConfig config, Upstream upstream, Runnable onViewChange) {
@@ -164,7 +165,7 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     return report.toBuilder()
         .setSoftwareVersion(SoftwareVersion.CURRENT)
         .setSentAtNanos(isSite ? 0 : System.nanoTime())
-        .setIntervalMillis((int) Math.max(1, intervalMillis))
+        .setIntervalMillis((int) Math.max(1, Math.max(intervalMillis, drawMinIntervalMillis())))
         .build();
   }
 
@@ -182,6 +183,9 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     }
     updateOpeningTime(next);
     if (next.getRound() == 0) {
+      minIntervalMillis =
+          Math.clamp(
+              next.getMinIntervalMillis(), 0, (int) Schedule.IDLE_HEARTBEAT_INTERVAL.toMillis());
       RoundDirective previous = directive;
       directive = next.getDirective();
       if (directive.getRound() != previous.getRound()
@@ -223,6 +227,10 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     if (!isUpdate || claimedNanos - openedAtNanos < 0) {
       openedAtNanos = claimedNanos;
     }
+  }
+
+  private int drawMinIntervalMillis() {
+    return ThreadLocalRandom.current().nextInt(minIntervalMillis / 2, minIntervalMillis + 1);
   }
 
   private Duration selectInterval() {

@@ -89,8 +89,8 @@ final class SubscriptionCall {
           .withDescription("no heartbeat was acknowledged for " + delay.toMillis() + " ms")
           .asException();
     }
-    tracker.probeForSuccessor();
-    return ReplicaCall.CHECK_INTERVAL;
+    tracker.probeForSuccessor(delay);
+    return ReplicaCall.computeCheckInterval(delay);
   }
 
   private void deliverView(@Nullable RoundView view) throws StatusException, InterruptedException {

@@ -8,18 +8,24 @@ import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Replaces gRPC's reconnection backoff, which grows to two minutes. A failed channel reconnects
- * every 250 ms while calls are attempted on it, and every 5 s otherwise.
+ * after an eighth of the failure's duration, within 250 ms and 1 s and with jitter, while calls are
+ * attempted on it, and every 5 s otherwise.
  */
 final class Reconnector implements ClientInterceptor {
-  private static final long INTERVAL_MILLIS = 250;
+  private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long MAX_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int INTERVAL_DIVISOR = 8;
   private static final long IDLE_NANOS = Duration.ofSeconds(5).toNanos();
 
   private volatile long lastCallNanos = System.nanoTime();
   private volatile long lastResetNanos = System.nanoTime();
+  private volatile OptionalLong failedSinceNanos = OptionalLong.empty();
 
   @Override
   public <Q, R> ClientCall<Q, R> interceptCall(
@@ -33,10 +39,21 @@ final class Reconnector implements ClientInterceptor {
   void watchChannel(ManagedChannel channel) {
     ConnectivityState state = channel.getState(false);
     if (state == ConnectivityState.TRANSIENT_FAILURE) {
-      EventLoops.GROUP.schedule(() -> reconnect(channel), INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      EventLoops.GROUP.schedule(
+          () -> reconnect(channel), drawIntervalNanos(), TimeUnit.NANOSECONDS);
     } else if (state != ConnectivityState.SHUTDOWN) {
+      failedSinceNanos = OptionalLong.empty();
       channel.notifyWhenStateChanged(state, () -> watchChannel(channel));
     }
+  }
+
+  private long drawIntervalNanos() {
+    long now = System.nanoTime();
+    long sinceNanos = failedSinceNanos.orElse(now);
+    failedSinceNanos = OptionalLong.of(sinceNanos);
+    long limitNanos =
+        Math.clamp((now - sinceNanos) / INTERVAL_DIVISOR, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+    return ThreadLocalRandom.current().nextLong(limitNanos / 2, limitNanos);
   }
 
   private void reconnect(ManagedChannel channel) {

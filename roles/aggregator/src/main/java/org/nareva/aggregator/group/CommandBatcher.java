@@ -51,8 +51,10 @@ final class CommandBatcher {
     Command.Builder envelope = Commands.forRound(0);
     List<BlobId> payloads = new ArrayList<>();
     List<Integer> resultIndexes = new ArrayList<>();
+    long nowMillis = System.currentTimeMillis();
     for (Proposal proposal : proposals) {
-      appendCommand(envelope, proposal.command());
+      appendCommand(
+          envelope, proposal.command().toBuilder().setProposedAtMillis(nowMillis).build());
       resultIndexes.add(envelope.getBatchCount() - 1);
       payloads.addAll(proposal.payloads());
     }

@@ -11,6 +11,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -55,6 +57,9 @@ public final class LocalReplica implements AutoCloseable {
   public interface PayloadReader<T> {
     T read(Path file) throws IOException;
   }
+
+  /** Below the timeout of a child's call. Its retry waits for the same proposal. */
+  private static final Duration BATCHED_COMMIT_TIMEOUT = Duration.ofSeconds(10);
 
   public final NodeConfig config;
   public final Tier tier;
@@ -207,12 +212,17 @@ public final class LocalReplica implements AutoCloseable {
    *     outcome is unknown
    */
   public void commit(Command command, List<BlobId> payloads) throws InterruptedException {
-    Command stamped = command.toBuilder().setProposedAtMillis(System.currentTimeMillis()).build();
-    byte[] result =
-        awaitResult(
-            command.hasRecordHeaders() || !command.getChildId().isEmpty()
-                ? batcher.propose(stamped, payloads)
-                : group.propose(stamped.toByteArray(), payloads));
+    byte[] result;
+    if (command.hasRecordHeaders() || !command.getChildId().isEmpty()) {
+      result =
+          awaitResult(
+              batcher
+                  .propose(command, payloads)
+                  .orTimeout(BATCHED_COMMIT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS));
+    } else {
+      Command stamped = command.toBuilder().setProposedAtMillis(System.currentTimeMillis()).build();
+      result = awaitResult(group.propose(stamped.toByteArray(), payloads));
+    }
     if (result.length > 0) {
       throw new RefusedException(
           Rounds.parseCommitted(Refusal.parser(), ByteString.copyFrom(result)));
@@ -242,6 +252,7 @@ public final class LocalReplica implements AutoCloseable {
     return switch (failure) {
       case RefusedException refusal -> refusal;
       case NotLeaderException e -> new RefusedException(Reason.NOT_LEADER, "" + e.getMessage());
+      case TimeoutException _ -> new RefusedException(Reason.BUSY, "the commit is still pending");
       default -> new RefusedException(Reason.STORAGE_FAILURE, failure.toString());
     };
   }

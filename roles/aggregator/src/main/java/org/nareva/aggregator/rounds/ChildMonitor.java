@@ -67,6 +67,10 @@ public final class ChildMonitor {
     return detector == null ? Map.of() : detector.getContactAges(System.nanoTime());
   }
 
+  synchronized Duration getMinHeartbeatInterval() {
+    return detector == null ? Duration.ZERO : detector.getMinHeartbeatInterval();
+  }
+
   synchronized void recordReport(long term, String childId, ChildReport report) {
     recordProbe();
     if (getDetector(term).recordReport(childId, report, System.nanoTime())) {

@@ -162,6 +162,7 @@ public final class Subscriptions {
       RoundView.Builder view =
           RoundView.newBuilder()
               .setRosterVersion(rosterVersion)
+              .setMinIntervalMillis((int) children.getMinHeartbeatInterval().toMillis())
               .setAgeRound(ageRound)
               .setAgeMillis(getRoundAgeMillis());
       directive.ifPresent(

@@ -46,6 +46,16 @@ public final class FailureDetector {
    */
   private static final Duration RETRANSMISSION_MARGIN = Duration.ofSeconds(2);
 
+  /** A smaller common delay is no sign of overload. */
+  private static final long MIN_OVERLOAD_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+
+  private static final int OVERLOAD_DELAY_FACTOR = 8;
+
+  /** Keeps the eighth newest heartbeat, on which a grant relies, under 250 ms old on average. */
+  private static final Duration MAX_INTERVAL_PER_CHILD = Duration.ofMillis(25);
+
+  private static final Duration MAX_OVERLOAD_INTERVAL = Duration.ofSeconds(3);
+
   private static final int ROUND_AGE_DIVISOR = 10;
 
   private static final long MAX_OWN_MARGIN_NANOS = Duration.ofSeconds(2).toNanos();
@@ -96,6 +106,7 @@ public final class FailureDetector {
   private Schedule schedule;
   private long lastMessageNanos;
   private long lastArrivalNanos;
+  private Duration minHeartbeatInterval = Duration.ZERO;
   private long roundNumber;
   private long roundStartNanos;
 
@@ -200,7 +211,22 @@ public final class FailureDetector {
 
   /** Returns the time since the last message of each child that has sent one. */
   public Map<String, Duration> getContactAges(long nowNanos) {
-    return Maps.transformValues(getContacts(nowNanos), Contact::age);
+    Map<String, Duration> ages = HashMap.newHashMap(children.size());
+    children.forEach(
+        (id, child) -> {
+          if (child.wasHeard) {
+            ages.put(id, Duration.ofNanos(nowNanos - child.heardAtNanos));
+          }
+        });
+    return ages;
+  }
+
+  /**
+   * Returns the interval that sheds heartbeats while a quarter of them are late. A site's timeout
+   * grows with the interval that it announces.
+   */
+  public Duration getMinHeartbeatInterval() {
+    return minHeartbeatInterval;
   }
 
   /** Returns the silences for a successor, without the time in which no child was heard. */
@@ -261,8 +287,19 @@ public final class FailureDetector {
     }
     boolean isDerived = schedule.siteTimeout() == null;
     boolean isStartingUp = isDerived && round.getNumber() <= 1 && round.getSpec().isEmpty();
-    long commonMarginNanos =
-        computeMarginNanos(computeCommonDelayNanos(states), MAX_COMMON_MARGIN_NANOS);
+    long commonDelayNanos = computeCommonDelayNanos(states);
+    long commonMarginNanos = computeMarginNanos(commonDelayNanos, MAX_COMMON_MARGIN_NANOS);
+    if (tier == Tier.REGIONAL) {
+      long limitNanos =
+          Math.min(
+              MAX_INTERVAL_PER_CHILD.toNanos() * states.size(), MAX_OVERLOAD_INTERVAL.toNanos());
+      minHeartbeatInterval =
+          Duration.ofNanos(
+              Math.clamp(
+                  OVERLOAD_DELAY_FACTOR * (commonDelayNanos - MIN_OVERLOAD_DELAY_NANOS),
+                  0,
+                  limitNanos));
+    }
     Set<String> silentIds = new HashSet<>();
     Set<String> absentIds = new HashSet<>();
     for (int index = 0; index < states.size(); index++) {

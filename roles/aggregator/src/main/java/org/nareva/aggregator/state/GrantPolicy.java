@@ -2,11 +2,12 @@ package org.nareva.aggregator.state;
 
 import com.google.common.collect.Comparators;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.nareva.aggregator.v1.Child;
@@ -140,14 +141,17 @@ public final class GrantPolicy {
    */
   static Duration computeValidity(
       int requiredCount, Map<String, Integer> siteCounts, Map<String, Duration> contactAges) {
-    Function<String, Duration> getAge = id -> contactAges.getOrDefault(id, MAX_EVIDENCE_AGE);
+    record Evidence(Duration age, int siteCount) {}
+    List<Evidence> evidence = new ArrayList<>(siteCounts.size());
+    siteCounts.forEach(
+        (id, count) ->
+            evidence.add(new Evidence(contactAges.getOrDefault(id, MAX_EVIDENCE_AGE), count)));
+    evidence.sort(Comparator.comparing(Evidence::age));
     int missingCount = requiredCount;
     Duration oldestAge = Duration.ZERO;
-    for (String id : siteCounts.keySet().stream().sorted(Comparator.comparing(getAge)).toList()) {
-      if (missingCount > 0) {
-        missingCount -= siteCounts.getOrDefault(id, 0);
-        oldestAge = getAge.apply(id);
-      }
+    for (int index = 0; missingCount > 0 && index < evidence.size(); index++) {
+      missingCount -= evidence.get(index).siteCount();
+      oldestAge = evidence.get(index).age();
     }
     return missingCount > 0 ? Duration.ZERO : MAX_EVIDENCE_AGE.minus(oldestAge);
   }

@@ -34,7 +34,7 @@ class CommandBatcherTest {
 
   @Test
   void commandsBehindACommitShareOneEntryAndGetTheirOwnResults() throws Exception {
-    var _ = batcher.propose(VALID, List.of());
+    var _ = batcher.propose(createCommand(1), List.of());
     LogEntry inFlight = entries.take();
     var refused = batcher.propose(REFUSED, List.of());
     var valid = batcher.propose(VALID, List.of(PAYLOAD));
@@ -63,7 +63,7 @@ class CommandBatcherTest {
   @Test
   void commandBehindASlowCommitIsPipelined() throws Exception {
     batcher = new CommandBatcher(this::appendEntry, GroupCommit.MAX_DELAY);
-    var slow = batcher.propose(VALID, List.of());
+    var slow = batcher.propose(createCommand(1), List.of());
     entries.take();
     var next = batcher.propose(VALID, List.of());
 
@@ -75,11 +75,12 @@ class CommandBatcherTest {
 
   @Test
   void headersOfOneRoundBecomeOneCommand() throws Exception {
-    var _ = batcher.propose(VALID, List.of());
+    var _ = batcher.propose(createCommand(1), List.of());
     LogEntry inFlight = entries.take();
     List<CompletableFuture<byte[]>> results = new ArrayList<>();
     for (long round : List.of(1L, 2L, 2L)) {
-      var batch = HeaderBatch.newBuilder().setRound(round).addHeaders(Signed.getDefaultInstance());
+      var header = Signed.newBuilder().setSignature(ByteString.copyFromUtf8("" + results.size()));
+      var batch = HeaderBatch.newBuilder().setRound(round).addHeaders(header);
       results.add(
           batcher.propose(Commands.forRound(round).setRecordHeaders(batch).build(), List.of()));
     }
@@ -94,6 +95,41 @@ class CommandBatcherTest {
     assertThat(results.get(2).get())
         .isEqualTo(results.get(1).get())
         .isNotEqualTo(results.get(0).get());
+  }
+
+  @Test
+  void retryOfAPendingCommandIsNotProposedAgain() throws Exception {
+    var first = batcher.propose(VALID, List.of());
+    LogEntry inFlight = entries.take();
+    var retry = batcher.propose(VALID, List.of());
+    applyEntry(inFlight);
+
+    assertThat(retry.get()).isEqualTo(first.get());
+    var later = batcher.propose(VALID, List.of());
+    LogEntry next = entries.take();
+    assertThat(later).isNotDone();
+    assertThat(Command.parseFrom(next.command()).getBatchCount()).isEqualTo(1);
+  }
+
+  @Test
+  void commandsBehindSlowCommitsAreBoundedAndBatched() throws Exception {
+    batcher = new CommandBatcher(this::appendEntry, Duration.ofMillis(1));
+    List<LogEntry> inFlight = new ArrayList<>();
+    for (int index = 0; index < GroupCommit.MAX_PENDING_COUNT; index++) {
+      assertThat(batcher.propose(createCommand(index + 1), List.of())).isNotDone();
+      if (index < GroupCommit.MAX_IN_FLIGHT_COUNT) {
+        inFlight.add(entries.take());
+      }
+    }
+
+    assertThat(batcher.propose(VALID, List.of()).exceptionNow()).hasMessageContaining("BUSY");
+    assertThat(entries).isEmpty();
+    applyEntry(inFlight.getFirst());
+    assertThat(Command.parseFrom(entries.take().command()).getBatchCount()).isGreaterThan(1000);
+  }
+
+  private static Command createCommand(long round) {
+    return Commands.createSeal(round);
   }
 
   private CompletableFuture<byte[]> appendEntry(byte[] command, List<BlobId> payloads) {

@@ -311,6 +311,38 @@ class FailureDetectorTest {
     assertSoftly(softly -> softly.assertThat(sealMillis).isEqualTo(NEVER));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "100, 5, 2000, 0",
+    "100, 100, 300, 0",
+    "100, 100, 450, 800",
+    "100, 100, 2000, 2500",
+    "8, 8, 2000, 200"
+  })
+  void heartbeatsAreShedWhileManyAreLate(
+      int siteCount, int lateCount, int gapMillis, int expectedMillis) {
+    region.apply(region.createOpen(2, siteCount));
+    List<String> ids = region.getRound().getChildrenList().stream().map(Child::getId).toList();
+    ChildReport report = ChildReport.newBuilder().setIntervalMillis(250).build();
+    var detector = new FailureDetector(Tier.REGIONAL, schedule, -10_000_000_000L);
+    var _ =
+        detector.classifyChildren(
+            ids, region.getRound(), schedule, new PolicyClock(-10_000_000_000L));
+    for (int millis = -10_000; millis <= gapMillis; millis += 50) {
+      for (int index = 0; index < siteCount; index++) {
+        if (index >= lateCount || millis <= 0 || millis == gapMillis) {
+          detector.recordReport(ids.get(index), report, millis * 1_000_000L);
+        }
+      }
+    }
+
+    var _ =
+        detector.classifyChildren(
+            ids, region.getRound(), schedule, new PolicyClock(gapMillis * 1_000_000L));
+
+    assertThat(detector.getMinHeartbeatInterval()).isEqualTo(Duration.ofMillis(expectedMillis));
+  }
+
   private void deliverAllButSiteZero(int siteCount) {
     region.apply(region.createOpen(2, siteCount));
     Spec spec = Spec.newBuilder().setCheckedIn(20).setFloor(14).build();

@@ -22,7 +22,7 @@ import org.nareva.replication.peers.PeerNetwork;
 
 /** Blocking proposals and linearizable reads on the local Ratis server. */
 public final class RaftClientCalls {
-  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration LEADERSHIP_CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration SLOW_COMMIT_THRESHOLD = Duration.ofMillis(250);
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(3);
@@ -43,8 +43,9 @@ public final class RaftClientCalls {
   }
 
   /**
-   * Appends {@code data} in {@code term} or not at all, and waits until it is applied. Meanwhile it
-   * runs {@code slowCommitListener} if the commit is overdue.
+   * Appends {@code data} in {@code term} or not at all, and waits until it is applied or the term
+   * ends. Meanwhile it runs {@code slowCommitListener} if the commit is overdue. It has no timeout,
+   * since the entry would stay in the log, and the caller's retry would add another.
    */
   public RaftClientReply commitEntry(ByteString data, long term, Runnable slowCommitListener) {
     RaftClientRequest request =
@@ -63,7 +64,10 @@ public final class RaftClientCalls {
       if (!Futures.awaitCompletion(pending, SLOW_COMMIT_THRESHOLD)) {
         slowCommitListener.run();
       }
-      RaftClientReply reply = Futures.await(pending, COMMIT_TIMEOUT);
+      while (!Futures.awaitCompletion(pending, LEADERSHIP_CHECK_INTERVAL)) {
+        checkLeaderInTerm(term);
+      }
+      RaftClientReply reply = Futures.await(pending);
       if (!reply.isSuccess()) {
         throw new NotLeaderException("the entry's commit is not confirmed", reply.getException());
       }

@@ -2,6 +2,7 @@ package org.nareva.bench.workload;
 
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -9,12 +10,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The seeded choices about sites. Each is a pure function of the workload, so the runner and every
  * child process, restarted or not, compute the same answers.
  */
 public final class SitePlan {
+  private record RegionRound(int region, long round) {}
+
+  private final Map<RegionRound, Map<SiteIndex, Integer>> dropoutRanks = new ConcurrentHashMap<>();
   private final Workload workload;
   private final Set<SiteIndex> stragglers;
 
@@ -67,15 +72,23 @@ public final class SitePlan {
 
   /** Entries take consecutive slices of one shuffle of the region, so they are disjoint. */
   public Optional<Dropout.Phase> findDropout(SiteIndex site, long round) {
-    List<SiteIndex> sites = workload.listSites(site.region());
-    Collections.shuffle(sites, createRandom("dropouts", site.region(), round));
-    int rank = sites.indexOf(site);
+    Map<SiteIndex, Integer> ranks =
+        dropoutRanks.computeIfAbsent(new RegionRound(site.region(), round), this::drawRanks);
+    int rank = ranks.getOrDefault(site, -1);
     for (Dropout dropout : workload.dropouts()) {
-      rank -= dropout.countSelectedSites(round, site.region(), sites.size());
+      rank -= dropout.countSelectedSites(round, site.region(), ranks.size());
       if (rank < 0) {
         return Optional.of(dropout.phase());
       }
     }
     return Optional.empty();
+  }
+
+  private Map<SiteIndex, Integer> drawRanks(RegionRound key) {
+    List<SiteIndex> sites = workload.listSites(key.region());
+    Collections.shuffle(sites, createRandom("dropouts", key.region(), key.round()));
+    Map<SiteIndex, Integer> ranks = new HashMap<>();
+    sites.forEach(site -> ranks.put(site, ranks.size()));
+    return ranks;
   }
 }
