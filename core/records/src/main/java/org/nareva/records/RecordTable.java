@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nareva.records.RowSource.Row;
@@ -17,7 +18,7 @@ import org.nareva.records.SkippedRow.Kind;
 
 /**
  * The one reader of records: a pass over the typed rows of an export or a snapshot. Each row's
- * result depends on that row, the header and the declaration only. This is step 1 of
+ * result depends on that row, its header and the declaration only. This is step 1 of
  * docs/design/patient-unit-proof.md.
  */
 final class RecordTable implements Closeable {
@@ -46,6 +47,9 @@ final class RecordTable implements Closeable {
   private final int idField;
 
   private final String idName;
+
+  /** Below a header that reorders the first one: each name's field. Otherwise null. */
+  private @Nullable List<Integer> fieldOrder;
 
   private RecordTable(
       String inputName,
@@ -177,7 +181,10 @@ final class RecordTable implements Closeable {
       if (row.error() != null) {
         rejectRow(new SkippedRow(row.line(), Kind.MALFORMED, null, row.error()), skippedRows);
       } else if (source.isTyped() || hasNumber(row) || !handleHeader(row, skippedRows)) {
-        visitRow(row, visitor, skippedRows);
+        if (row.hasOpenQuote()) {
+          summary.addAlert("line " + row.line() + ": " + CsvSource.OPEN_QUOTE);
+        }
+        visitRow(fieldOrder == null ? row : row.reorderFields(fieldOrder), visitor, skippedRows);
         if (ambiguousLine == 0
             && numbers.isRowAmbiguous()
             && !numbers.doesRowContradictNotation()) {
@@ -215,7 +222,7 @@ final class RecordTable implements Closeable {
       for (int index = 0; index < cells.length; index++) {
         TypedColumn column = columns.get(index);
         name = column.name;
-        if (column.fieldIndex == row.strayQuoteIndex()) {
+        if (row.strayQuoteIndices().contains(column.fieldIndex)) {
           throw new InvalidCellException(
               "the cell starts with a quote that does not enclose it; if quotes are text, declare"
                   + " quoting = false");
@@ -259,6 +266,14 @@ final class RecordTable implements Closeable {
             .map(field -> CellText.normalizeColumnName(field.replace("\"", "")))
             .toList();
     if (cells.equals(names)) {
+      fieldOrder = null;
+      return true;
+    }
+    // Its id field holds a column name, so this is no patient's row and may affect the next ones.
+    if (mode == ReadMode.UNATTENDED
+        && Set.copyOf(cells).size() == names.size()
+        && Set.copyOf(names).containsAll(cells)) {
+      fieldOrder = names.stream().map(cells::indexOf).toList();
       return true;
     }
     long nameCount = 0;
