@@ -27,8 +27,6 @@ CAP = 1e12 * max(
     for alpha in (1 + 10 ** (step / 5000) for step in range(-25000, 15000))
 )
 DETECTION_S = 2
-# The national leader takes up to 4 s to notice unreachable key holders: a known issue.
-KEY_HOLDER_DETECTION_S = DETECTION_S + 4
 
 
 class History(collections.defaultdict):
@@ -438,8 +436,7 @@ def check_spend(history):
                 yield "S7 cost_exceeds_allowance", row["t"], label
             for outage in history["outage"] if row["origin"] == "drawn" else ():
                 paid_time = datetime.datetime.fromisoformat(row["recorded_at"]).timestamp() - setup["start_wall_time"]
-                delay = KEY_HOLDER_DETECTION_S if any("keyholder" in node for node in outage["nodes"]) else DETECTION_S
-                if outage["start"] + delay <= paid_time <= outage["t"] and site.startswith(
+                if outage["start"] + DETECTION_S <= paid_time <= outage["t"] and site.startswith(
                     outage.get("site_prefix", "")
                 ):
                     yield (

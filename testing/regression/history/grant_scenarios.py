@@ -48,15 +48,14 @@ def list_outages(cluster):
 
 @register_scenario("grants", min_training_duration_ms=1000 * TRAINING_DURATION_S)
 def run_grants(cluster, rng, end):
-    """Each outage starts 2 to 8 s before the first payment of a round, and lasts 15 s. check_spend has the rule."""
+    """Each outage starts 2 to 3 s before the first payment of a round, and lasts 15 s. check_spend has the rule."""
     while cluster.get_time() < end:
         for name, (outage, site_prefix) in list_outages(cluster).items():
             faults.wait_for_log_line(cluster.find_leader("national", 30), "spec has", 60)
-            time.sleep(TRAINING_DURATION_S - (8 if "key holders" in name else rng.uniform(2, 3)))
+            time.sleep(TRAINING_DURATION_S - rng.uniform(2, 3))
             with faults.lock_nodes(cluster, name, cluster.replicas + cluster.key_holders, blocking=True), outage:
                 start = cluster.get_time()
                 time.sleep(15)
-                nodes = ["keyholder"] if "key holders" in name else []
-                cluster.record("outage", start=start, mode=name, nodes=nodes, site_prefix=site_prefix)
+                cluster.record("outage", start=start, mode=name, nodes=[], site_prefix=site_prefix)
             if not wait_for_progress(cluster, name):
                 return

@@ -19,9 +19,6 @@ import org.nareva.bench.history.HistoryEvent.SpecInfo;
 final class FutilityCheck {
   private static final long DETECTION_MILLIS = 2000;
 
-  /** The national leader takes up to 4 s to notice unreachable key holders: a known issue. */
-  private static final long KEY_HOLDER_DETECTION_MILLIS = DETECTION_MILLIS + 4000;
-
   private final HistoryIndex history;
   private final Findings findings;
 
@@ -80,12 +77,12 @@ final class FutilityCheck {
   private void checkPayment(PaymentObserved payment, long paidMillis) {
     String region = history.getRegion(payment.site());
     String cause;
-    if (hasHeld(now -> !now.getServedRegions().contains(region), paidMillis, DETECTION_MILLIS)) {
+    if (hasHeld(now -> !now.getServedRegions().contains(region), paidMillis)) {
       cause = "no group that may serve " + region + " reached a national majority";
     } else if (hasHeld(
-        now -> missesFloor(now, payment, paidMillis), paidMillis, DETECTION_MILLIS)) {
+        now -> missesFloor(now, payment, paidMillis), paidMillis)) {
       cause = "the regions that reached the national tier had fewer sites than the floor";
-    } else if (hasHeld(now -> !now.hasKeyHolders(), paidMillis, KEY_HOLDER_DETECTION_MILLIS)) {
+    } else if (hasHeld(now -> !now.hasKeyHolders(), paidMillis)) {
       cause = "fewer than 5 key holders were reachable";
     } else {
       return;
@@ -100,10 +97,10 @@ final class FutilityCheck {
   }
 
   /**
-   * Returns whether {@code condition} held for the {@code durationMillis} up to {@code endMillis}.
+   * Returns whether {@code condition} held for the 2 s up to {@code endMillis}.
    */
-  private boolean hasHeld(Predicate<Reachability> condition, long endMillis, long durationMillis) {
-    Long firstKey = Objects.requireNonNull(timeline.floorKey(endMillis - durationMillis));
+  private boolean hasHeld(Predicate<Reachability> condition, long endMillis) {
+    Long firstKey = Objects.requireNonNull(timeline.floorKey(endMillis - DETECTION_MILLIS));
     return timeline.subMap(firstKey, true, endMillis, true).values().stream().allMatch(condition);
   }
 

@@ -100,23 +100,23 @@ class ProgressAndChargeTest {
 
   @ParameterizedTest
   @CsvSource({
-    // The nodes that are down from 10 s to 20 s, whether a has standbys, and the detection time.
-    "a0 a1, false, 2000",
-    "a0 a1 b0 b1 c0 c1, true, 2000",
-    "b0 b1 c0 c1, false, 2000",
-    "national0 national1, true, 2000",
-    "keyholder-0 keyholder-1 keyholder-2, true, 6000"
+    // The nodes that are down from 10 s to 20 s, and whether a has standbys.
+    "a0 a1, false",
+    "a0 a1 b0 b1 c0 c1, true",
+    "b0 b1 c0 c1, false",
+    "national0 national1, true",
+    "keyholder-0 keyholder-1 keyholder-2, true"
   })
-  void reportsPaymentDuringOutage(String nodeNames, boolean hasStandbys, int detectionMillis) {
+  void reportsPaymentDuringOutage(String nodeNames, boolean hasStandbys) {
     startSites(hasStandbys);
     List<String> nodes = List.of(nodeNames.split(" ", -1));
     append(10, new LinksChanged(nodes, List.of(), true));
     append(20, new LinksChanged(nodes, List.of(), false));
-    appendPaymentAt(10_000 + detectionMillis - 1);
+    appendPaymentAt(11_999);
     appendPaymentAt(20_000);
     assertThat(findRules(50)).isEmpty();
 
-    appendPaymentAt(10_000 + detectionMillis);
+    appendPaymentAt(12_000);
     appendPaymentAt(19_999);
 
     assertThat(findRules(50)).containsExactly("futile_release", "futile_release");
@@ -142,7 +142,7 @@ class ProgressAndChargeTest {
     appendPaymentAt(36_000);
     assertThat(findRules(70)).isEmpty();
 
-    appendPaymentAt(41_000);
+    appendPaymentAt(37_000);
 
     assertThat(findRules(70)).containsExactly("futile_release");
   }
