@@ -15,13 +15,16 @@ import org.nareva.config.NodePlan.Endpoint;
  *
  * @param initialModel the supplied version 0, which {@code settings} names by its hash
  * @param trainer for each site's own file. It is never part of the roster.
+ * @param standbys by region id, for the regions that do not have the default
  */
 public record FederationFile(
     String name,
     Settings settings,
     List<NodePlan> nodes,
     @Nullable InitialModel initialModel,
-    @Nullable TrainerConfig trainer) {
+    @Nullable TrainerConfig trainer, Map<String, List<String>> standbys) {
+ public FederationFile(String name, Settings settings, List<NodePlan> nodes, @Nullable InitialModel initialModel, @Nullable TrainerConfig trainer) { this(name, settings, nodes, initialModel, trainer, Map.of()); }
+
   public FederationFile(String name, Settings settings, List<NodePlan> nodes) {
     this(name, settings, nodes, null, null);
   }
@@ -82,7 +85,13 @@ public record FederationFile(
 
   public FederationFile mapNodes(UnaryOperator<NodePlan> mapper) {
     return new FederationFile(
-        name, settings, nodes.stream().map(mapper).toList(), initialModel, trainer);
+        name, settings, nodes.stream().map(mapper).toList(), initialModel, trainer, standbys); }
+
+  /** Returns this federation with no standby for any region. */
+  public FederationFile withoutStandbys() {
+    Map<String, List<String>> empty = new HashMap<>();
+    nodes.stream().filter(node -> node.role() == Role.REGION).forEach(node -> empty.put(node.group(), List.of()));
+    return new FederationFile(name, settings, nodes, initialModel, trainer, empty);
   }
 
   private static void addLocalReplicas(List<NodePlan> nodes, String groupId, int replicaCount) {

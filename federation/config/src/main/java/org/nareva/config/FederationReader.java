@@ -24,6 +24,7 @@ final class FederationReader {
   private final Set<Address> usedAddresses = new HashSet<>();
   private int nextPort;
   private int siteCount;
+ private final Map<String, List<String>> standbys = new HashMap<>();
 
   private FederationReader(TomlTable root) {
     nextPort = root.get("base_port", value -> value.asInt(1, 65_535), DEFAULT_BASE_PORT);
@@ -52,7 +53,7 @@ final class FederationReader {
     TrainerConfig trainer = TrainerConfig.find(root).orElse(null);
     // A misspelled table leaves defaults in place, which must not be blamed for a missing modulus.
     root.rejectUnknownKeys();
-    return new FederationFile(terms.name(), terms.settings(), nodes, terms.initialModel(), trainer);
+    return new FederationFile(terms.name(), terms.settings(), nodes, terms.initialModel(), trainer, reader.standbys);
   }
 
   /** Reads a federation file whose members come from signing requests, and ignores its nodes. */
@@ -73,7 +74,8 @@ final class FederationReader {
     String id = table.get("id").convert(Member::requireId);
     ConfigException.require(
         !id.equalsIgnoreCase(Roster.NATIONAL_GROUP), "region id \"%s\" is reserved", id);
-    List<NodePlan> nodes = new ArrayList<>(readReplicas(table, id));
+    table.find("standbys").ifPresent(list -> standbys.put(id, list.asArray().stream().map(TomlValue::asString).toList()));
+List<NodePlan> nodes = new ArrayList<>(readReplicas(table, id));
     nodes.addAll(
         readNodes(
             table.get("sites"),

@@ -37,8 +37,9 @@ public final class Provisioner {
               .mapToObj(index -> nodes.get(index).createMember(identities.get(index)))
               .toList();
       Settings settings = federation.settings();
-      Roster roster =
-          rootKey.signRoster(federation.name(), FIRST_ROSTER_VERSION, settings, members);
+      RosterDocument.Builder additions = RosterDocument.newBuilder();
+ federation.standbys().forEach((id, standbyIds) -> additions.putStandbys(id, Standbys.createList(id, standbyIds, members)));
+ Roster roster = rootKey.signRoster(federation.name(), FIRST_ROSTER_VERSION, settings, members, additions.build());
       // Whoever runs init holds every site's files, and chose their trainer.
       boolean trustsTrainer =
           settings.unit() == PrivacyUnit.PATIENT && settings.optimizer() == Optimizer.AVERAGING;

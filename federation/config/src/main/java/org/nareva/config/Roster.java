@@ -74,6 +74,8 @@ public final class Roster {
   private final Map<String, List<Member>> sitesByRegion;
   private final Map<String, List<Member>> replicasByGroup;
   private final List<String> regionIds;
+  private final Map<String, StandbyList> declaredStandbys;
+  private final Map<String, List<String>> hostIdsByRegion;
   private final List<Member> sites;
   private final List<Member> keyHolders;
   private final double totalWeight;
@@ -113,7 +115,9 @@ public final class Roster {
     replicasByGroup =
         indexByGroup(members.stream().filter(member -> member.role().isAggregator()).toList());
     regionIds = replicasByGroup.keySet().stream().filter(id -> !id.equals(NATIONAL_GROUP)).toList();
-    totalWeight = sites.stream().map(Member::weight).reduce(0.0, Double::sum);
+    declaredStandbys = document.getStandbysMap();
+ hostIdsByRegion = Standbys.indexHosts(regionIds, declaredStandbys);
+ totalWeight = sites.stream().map(Member::weight).reduce(0.0, Double::sum);
     validate();
   }
 
@@ -163,7 +167,7 @@ public final class Roster {
   /**
    * Signs the roster that follows this one. A new {@code rootKey} needs a {@code rotation}.
    *
-   * @param additions the new revocations and organizations, and the emergency flag
+   * @param additions the new revocations, organizations and standbys, and the emergency flag
    */
   Roster signNext(
       Ed25519PrivateKeyParameters rootKey,
@@ -186,7 +190,7 @@ public final class Roster {
             .addAncestorHashes(hash)
             .setHighestEarlierCap(getHighestCap())
             .setHighestEarlierAllowance(getHighestAllowance())
-            .putAllSiteOrganizations(siteOrganizations)
+            .putAllSiteOrganizations(siteOrganizations).putAllStandbys(declaredStandbys)
             .addAllRootKeyRotations(rootKeys.documents())
             .addAllRootKeyRotations(rotation.stream().toList())
             .addAllRevocations(revocations)
@@ -379,6 +383,16 @@ public final class Roster {
 
   public List<String> getRegionIds() {
     return regionIds;
+  }
+
+  /** Returns the groups that may serve a region's sites: its own, then its standbys in order. */
+  public List<String> getHostIds(String regionId) {
+    return hostIdsByRegion.getOrDefault(regionId, List.of());
+  }
+
+  /** Returns whether {@code replica} is of a group that may serve the sites of {@code regionId}. */
+  public boolean isHost(Member replica, String regionId) {
+    return replica.role() == Role.REGION && getHostIds(regionId).contains(replica.group());
   }
 
   public List<Member> getSites() {

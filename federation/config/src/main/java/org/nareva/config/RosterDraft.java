@@ -107,6 +107,11 @@ public final class RosterDraft {
     additions.putSiteOrganizations(siteId, Member.requireId(organizationId));
   }
 
+  /** Replaces a region's ordered standbys, which must already be in this draft. */
+  public void setStandbys(String regionId, List<String> standbyIds) {
+    additions.putStandbys(regionId, Standbys.createList(regionId, standbyIds, members.values()));
+  }
+
   public void removeMember(String id) {
     members.remove(getMember(id).id());
   }

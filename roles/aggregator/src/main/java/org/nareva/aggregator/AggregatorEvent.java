@@ -63,7 +63,13 @@ public sealed interface AggregatorEvent {
   /** Rounds open less often, because sites have repeatedly paid without a result. */
   record OpeningsDelayed(String cause) implements AggregatorEvent {}
 
-  /** A step failed and will be retried. */
+  /** The national tier assigned a region to the group {@code groupId}, which may be its own. */
+ record RegionMoved(long round, String regionId, String groupId, long assignmentNumber) implements AggregatorEvent {}
+
+ /** An event of a region that this group serves as a standby. */
+ record Adopted(String regionId, AggregatorEvent event) implements AggregatorEvent {}
+
+ /** A step failed and will be retried. */
   record StepFailed(String step, Throwable cause) implements AggregatorEvent {}
 
   /** An operator's version was saved after {@code round}. */

@@ -103,7 +103,7 @@ public final class GroupClient implements Upstream {
       throw new IllegalArgumentException("the roster has no replica in group " + groupId);
     }
     boolean usesRelays =
-        Forwarding.isPermitted(
+        Forwarding.isPermitted(config.getRoster(), 
             config.getSelf(), config.getRoster().getReplicas(groupId).getFirst());
     tracker = new LeaderTracker(replicas, usesRelays, rosters::observeStatus);
   }

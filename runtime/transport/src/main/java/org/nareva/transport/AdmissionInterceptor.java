@@ -76,7 +76,7 @@ final class AdmissionInterceptor implements ServerInterceptor {
         new AdmittedCall<>(
             call,
             Contexts.interceptCall(
-                Context.current().withValue(Callers.CALLER, caller), call, headers, next),
+                Context.current().withValues(Callers.CALLER, caller, Delegation.CHILD_ID, headers.get(Delegation.HEADER)), call, headers, next),
             expiry,
             () -> identifyCaller(call, originCertificate));
     openCalls.add(admitted);
@@ -128,7 +128,7 @@ final class AdmissionInterceptor implements ServerInterceptor {
               CertificateFactory.getInstance("X.509")
                   .generateCertificate(new ByteArrayInputStream(originCertificate));
       Member origin = Tls.authenticatePeer(roster, certificate, _ -> true);
-      if (!Forwarding.isPermitted(origin, config.getSelf())) {
+      if (!Forwarding.isPermitted(roster, origin, config.getSelf())) {
         throw Callers.createUnauthorized(client);
       }
       return new Credentials(origin, certificate);

@@ -33,9 +33,9 @@ public final class Forwarding {
    * Returns whether calls of {@code origin} may be forwarded within the group of {@code replica}.
    * Operators and the group's own replicas are excluded, so that no relay can act as one.
    */
-  public static boolean isPermitted(Member origin, Member replica) {
+  public static boolean isPermitted(Roster roster, Member origin, Member replica) {
     return switch (origin.role()) {
-      case SITE -> replica.role() == Role.REGION && replica.group().equals(origin.group());
+      case SITE -> roster.isHost(replica, origin.group());
       case REGION -> replica.role() == Role.NATIONAL;
       case NATIONAL -> replica.role() == Role.REGION;
       case KEY_HOLDER, OPERATOR -> false;

@@ -39,7 +39,7 @@ final class ForwardingInterceptor implements ServerInterceptor, AutoCloseable {
     }
     Member self = config.getSelf();
     Callers.require(
-        caller -> Forwarding.isPermitted(caller, self) && !headers.containsKey(Forwarding.ORIGIN));
+        caller -> Forwarding.isPermitted(config.getRoster(), caller, self) && !headers.containsKey(Forwarding.ORIGIN));
     Member destination =
         config
             .getRoster()
@@ -51,6 +51,7 @@ final class ForwardingInterceptor implements ServerInterceptor, AutoCloseable {
                         Reason.MALFORMED,
                         Forwarding.DESTINATION.name() + " names no peer of " + self.id()));
     Metadata forwardedHeaders = new Metadata();
+ forwardedHeaders.merge(headers, Set.of(Delegation.HEADER));
     try {
       forwardedHeaders.put(
           Forwarding.ORIGIN, AdmissionInterceptor.getClientCertificate(call).getEncoded());

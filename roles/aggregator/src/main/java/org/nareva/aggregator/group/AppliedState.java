@@ -94,9 +94,8 @@ public final class AppliedState implements ReplicatedState {
 
   /** Returns whether clients may download {@code id}. A child's payload is never served. */
   public boolean isPublished(BlobId id) {
-    Round round = current.state().getRound();
-    return files.isPublished(current.state(), id)
-        || (round.hasModel() && Blobs.toId(round.getModel()).equals(id));
+    GroupState state = current.state();
+ return files.isPublished(state, id) || Assignments.listHostedRounds(state).stream().anyMatch(round -> round.hasModel() && Blobs.toId(round.getModel()).equals(id));
   }
 
   @Override
@@ -150,7 +149,9 @@ public final class AppliedState implements ReplicatedState {
     String kind = command.getKindCase().name().toLowerCase(Locale.ROOT);
     listener.accept(new AggregatorEvent.Committed(after.getRound().getNumber(), kind, leader));
     if (leader) {
-      TransitionEvents.derive(command, before, after).forEach(listener);
+      String regionId = command.getAdoptedRegionId();
+ TransitionEvents.derive(command, Assignments.getRegionState(before, regionId), Assignments.getRegionState(after, regionId))
+   .forEach(event -> listener.accept(regionId.isEmpty() ? event : new AggregatorEvent.Adopted(regionId, event)));
     }
     publishState(after);
     if (command.hasAccept() && GroupTransitions.isSealImplied(tier, after)) {
@@ -183,28 +184,30 @@ public final class AppliedState implements ReplicatedState {
   @Override
   public Set<BlobId> getPayloadsInUse() {
     GroupState state = current.state();
-    Round round = state.getRound();
     Set<BlobId> inUse = new HashSet<>();
     Derivations.listTemporaryFiles(state).forEach(file -> inUse.add(Blobs.toId(file)));
-    if (tier == Tier.REGIONAL && round.hasModel()) {
+    for (Round round : Assignments.listHostedRounds(state)) {
+if (tier == Tier.REGIONAL && round.hasModel()) {
       inUse.add(Blobs.toId(round.getModel()));
     }
-    if (round.getPhase() != Phase.PHASE_ENDED) {
+    if (Assignments.keepsPayloads(round)) {
       Rounds.getAcceptedChildren(round).forEach(child -> inUse.add(getPayloadId(child)));
     }
-    return inUse;
+    }
+return inUse;
   }
 
   @Override
   public Set<BlobId> getPayloadsReserved() {
-    Round round = current.state().getRound();
     Set<BlobId> reserved = new HashSet<>();
+ for (Round round : Assignments.listHostedRounds(current.state())) {
     if (!Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED)) {
       round.getChildrenList().stream()
           .filter(child -> child.hasOffer() && Rounds.isUndecided(child))
           .forEach(child -> reserved.add(getPayloadId(child)));
     }
-    return reserved;
+    }
+return reserved;
   }
 
   @Override
@@ -247,7 +250,7 @@ public final class AppliedState implements ReplicatedState {
 
   @Override
   public boolean isIdle() {
-    return !Rounds.isInProgress(current.state().getRound());
+    return Assignments.listHostedRounds(current.state()).stream().noneMatch(Rounds::isInProgress);
   }
 
   /** National followers derive and sign what they apply. Nothing waits for a regional one. */
@@ -272,10 +275,11 @@ public final class AppliedState implements ReplicatedState {
               newPhase ? now : current.phaseStartedAtNanos());
     }
     stateChanged.raise();
-    if (newPhase || next.getRostersCount() != knownRosterCount) {
-      viewChanged.raise();
-    }
-  }
+    if (newPhase || next.getRostersCount() != knownRosterCount || !listPhases(next).equals(listPhases(previous.state()))) { viewChanged.raise(); } }
+
+ private static List<Phase> listPhases(GroupState state) {
+   return Lists.transform(Assignments.listHostedRounds(state), Round::getPhase);
+ }
 
   private static BlobId getPayloadId(Child child) {
     return Blobs.toId(child.getOffer().getPayload());

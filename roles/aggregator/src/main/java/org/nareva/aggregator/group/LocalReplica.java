@@ -48,7 +48,10 @@ import org.nareva.storage.BlobId;
 import org.nareva.transport.Channels;
 import org.nareva.transport.Tls;
 
-/** This node's membership of its group: the state, the log and the payloads, in protocol terms. */
+/**
+ * This node's membership of its group: the state, the log and the payloads, in protocol terms. A
+ * standby has a further instance for each adopted region; see {@link #createAdoptedView}.
+ */
 public final class LocalReplica implements AutoCloseable {
   /** Reads a payload's file, and throws a {@link RefusedException} if its content is wrong. */
   @FunctionalInterface
@@ -56,7 +59,10 @@ public final class LocalReplica implements AutoCloseable {
     T read(Path file) throws IOException;
   }
 
-  public final NodeConfig config;
+  /** The instance for the group's own children. Only it has current values of the mutable fields. */
+ public final LocalReplica home;
+
+public final NodeConfig config;
   public final Tier tier;
   public final AppliedState applied;
   public final ReplicaGroup group;
@@ -79,10 +85,16 @@ public final class LocalReplica implements AutoCloseable {
 
   private final CommandBatcher batcher;
 
+ /** Empty in {@link #home}. */
+ private final String adoptedRegionId;
+
+
   private volatile @Nullable RoundSpec verifiedSpec;
 
   public LocalReplica(NodeConfig config, AggregatorOptions options) throws IOException {
-    this.config = config;
+    home = this;
+ adoptedRegionId = "";
+ this.config = config;
     tier = config.getSelf().role() == Role.NATIONAL ? Tier.NATIONAL : Tier.REGIONAL;
     listener = options.listener();
 
@@ -98,7 +110,32 @@ public final class LocalReplica implements AutoCloseable {
     recovery = new RecoveryStatus(tier, group, applied);
   }
 
-  /** Returns a new channel to each other replica of this group, by id. The caller closes them. */
+  private LocalReplica(LocalReplica home, String adoptedRegionId) {
+ this.home = home; this.adoptedRegionId = adoptedRegionId;
+ config = home.config; tier = home.tier; applied = home.applied; group = home.group; recovery = home.recovery; work = home.work; batcher = home.batcher;
+ listener = event -> home.listener.accept(new AggregatorEvent.Adopted(adoptedRegionId, event));
+}
+
+/** Returns a view whose state, commands and events are those of {@code regionId}. Do not close it. */
+public LocalReplica createAdoptedView(String regionId) { return new LocalReplica(home, regionId); }
+
+/** Returns the region whose sites this instance serves, or the id of the national group. */
+public String getRegionId() { return isAdopted() ? adoptedRegionId : config.getSelf().group(); }
+
+public boolean isAdopted() { return !adoptedRegionId.isEmpty(); }
+
+/** Returns the group's state for any region that it may serve. */
+public GroupState getRegionState(String regionId) {
+  return Assignments.getRegionState(home.getState(), regionId.equals(home.getRegionId()) ? "" : regionId);
+}
+
+/** The times are those of the group's own round. */
+public AppliedState.TimedState getTimedState() {
+  AppliedState.TimedState timed = applied.getCurrent();
+  return new AppliedState.TimedState(Assignments.getRegionState(timed.state(), adoptedRegionId), timed.openedAtNanos(), timed.phaseStartedAtNanos());
+}
+
+/** Returns a new channel to each other replica of this group, by id. The caller closes them. */
   public Map<String, ManagedChannel> openPeerChannels() {
     Member self = config.getSelf();
     return getRoster().getReplicas(self.group()).stream()
@@ -108,7 +145,7 @@ public final class LocalReplica implements AutoCloseable {
 
   /** Returns whether {@link #isStorageUnavailable} covers the peers' disks in this term. */
   public boolean hasCheckedDisks() {
-    return diskCheckTerm == group.getTerm();
+    return home.diskCheckTerm == group.getTerm();
   }
 
   public Roster getRoster() {
@@ -120,7 +157,7 @@ public final class LocalReplica implements AutoCloseable {
   }
 
   public GroupState getState() {
-    return applied.getCurrent().state();
+    return Assignments.getRegionState(applied.getCurrent().state(), adoptedRegionId);
   }
 
   public Round getRound() {
@@ -207,7 +244,7 @@ public final class LocalReplica implements AutoCloseable {
    *     outcome is unknown
    */
   public void commit(Command command, List<BlobId> payloads) throws InterruptedException {
-    Command stamped = command.toBuilder().setProposedAtMillis(System.currentTimeMillis()).build();
+    Command stamped = command.toBuilder().setAdoptedRegionId(adoptedRegionId).setProposedAtMillis(System.currentTimeMillis()).build();
     byte[] result =
         awaitResult(
             command.hasRecordHeaders() || !command.getChildId().isEmpty()

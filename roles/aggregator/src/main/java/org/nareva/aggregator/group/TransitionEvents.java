@@ -53,7 +53,12 @@ final class TransitionEvents {
                       number,
                       Rounds.getAcceptedChildren(round).size(),
                       Rounds.countAcceptedSites(round)));
-      case CONFIRM_DELIVERY -> events.add(new AggregatorEvent.SummaryDelivered(number));
+      case MOVE_TO -> {
+ String regionId = command.getChildId();
+ Assignment assignment = Assignments.getAssignment(round, regionId);
+ events.add(new AggregatorEvent.RegionMoved(number, regionId, Assignments.getAssigneeId(regionId, assignment), assignment.getNumber()));
+}
+case CONFIRM_DELIVERY -> events.add(new AggregatorEvent.SummaryDelivered(number));
       case SAVE -> {
         Version version = Rounds.getLatestVersion(after);
         events.add(

@@ -123,6 +123,6 @@ public final class ChildMonitor {
     Roster roster = replica.getRoster();
     return replica.tier == Tier.NATIONAL
         ? roster.getRegionIds()
-        : Lists.transform(roster.getSites(replica.config.getSelf().group()), Member::id);
+        : Lists.transform(roster.getSites(replica.getRegionId()), Member::id);
   }
 }

@@ -84,7 +84,7 @@ final class GrantHandler {
             isCurrent && !directive.getDenial().isEmpty()
                 ? directive.getDenial()
                 : "the national leader has not just confirmed the round",
-            replica.isStorageUnavailable || replica.work.hasOverdueOperation(),
+            replica.home.isStorageUnavailable || replica.work.hasOverdueOperation(),
             liveness.get(),
             children.getContactAges(),
             getOtherGrantAge(round, siteId, request)));

@@ -25,7 +25,7 @@ public final class SummarySignatures {
         .build();
   }
 
-  /** Refuses unless a replica of the summary's region signed it for {@code spec}. */
+  /** Refuses unless a replica of one of the region's hosts signed it for {@code spec}. */
   public static void verifySummary(Summary summary, RoundSpec spec, Roster roster) {
     Signed signed =
         Signed.newBuilder()
@@ -34,13 +34,12 @@ public final class SummarySignatures {
             .build();
     if (roster
         .findMember(summary.getSignature().getReplicaId())
-        .filter(member -> member.role() == Role.REGION)
-        .filter(member -> member.group().equals(summary.getRegionId()))
+        .filter(member -> roster.isHost(member, summary.getRegionId()))
         .filter(member -> member.verify(DOMAIN, signed))
         .isEmpty()) {
       throw new RefusedException(
           Reason.INVALID_SIGNATURE,
-          "no replica of " + summary.getRegionId() + " signed its summary");
+          "no replica of " + summary.getRegionId() + " or of its standbys signed its summary");
     }
   }
 

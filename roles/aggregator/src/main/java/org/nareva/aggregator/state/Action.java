@@ -33,7 +33,10 @@ public sealed interface Action {
   /** Uploads the sealed round's summary, then commits the outcome. */
   record DeliverSummary(long round) implements Regional {}
 
-  /** Repeats a trial upload of the size of the last wasted summary, until one passes. */
+  /** Asks the region's other hosts for the payload of a required site that is not connected. */
+ record RequestHandover(long round, String siteId) implements Regional {}
+
+ /** Repeats a trial upload of the size of the last wasted summary, until one passes. */
   record UploadTrial(WastedRounds wasted) implements Regional {}
 
   /** Keeps copying the files of the versions that are assigned to the region. */

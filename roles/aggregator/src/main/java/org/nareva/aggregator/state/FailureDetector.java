@@ -98,6 +98,7 @@ public final class FailureDetector {
   private long lastArrivalNanos;
   private long roundNumber;
   private long roundStartNanos;
+ private long assignmentNumber;
 
   /** The part of the round's age that precedes {@code roundStartNanos}, after a failover. */
   private long inheritedAgeNanos;
@@ -259,7 +260,11 @@ public final class FailureDetector {
       inheritedAgeNanos = 0;
       states.forEach(this::startRound);
     }
-    boolean isDerived = schedule.siteTimeout() == null;
+    if (assignmentNumber != round.getAssignment().getNumber()) {
+ assignmentNumber = round.getAssignment().getNumber();
+ states.forEach(site -> startAssignment(site, clock.getNowNanos()));
+}
+boolean isDerived = schedule.siteTimeout() == null;
     boolean isStartingUp = isDerived && round.getNumber() <= 1 && round.getSpec().isEmpty();
     long commonMarginNanos =
         computeMarginNanos(computeCommonDelayNanos(states), MAX_COMMON_MARGIN_NANOS);
@@ -289,7 +294,15 @@ public final class FailureDetector {
     return new Liveness(getReports(clock.getNowNanos()), silentIds, absentIds);
   }
 
-  /** A child that is cut off from this leader notices that only at its next heartbeat. */
+  /** A site of a region that has just moved here has yet to find this group. */
+ private static void startAssignment(ChildState site, long nowNanos) {
+   if (!site.isSubscribed) {
+     site.outageEndNanos = OptionalLong.of(nowNanos);
+     site.restartSilence(nowNanos + Schedule.IDLE_HEARTBEAT_INTERVAL.toNanos());
+   }
+ }
+
+ /** A child that is cut off from this leader notices that only at its next heartbeat. */
   private void startRound(ChildState child) {
     child.delayNanos = 0;
     if (schedule.siteTimeout() != null

@@ -31,25 +31,44 @@ public final class RegionalPolicy {
   /**
    * What the leader knows beyond the replicated state.
    *
-   * @param nationalView the newest view received from the national tier
+   * @param groupId the leader's group, which differs from {@code regionId} for an adopted region
+ * @param nationalView the newest view received from the national tier
    * @param isLate whether that round had its spec before this leader subscribed
    * @param directive the newest directive received from the national tier
    */
   public record Inputs(
       Roster roster,
-      String regionId,
-      RoundView nationalView,
-      boolean isLate,
-      RoundDirective directive,
-      Liveness liveness) {}
+      String regionId, String groupId, RoundView nationalView, boolean isLate, RoundDirective directive, Liveness liveness) {
+ /** For the group's own region. */
+ public Inputs(Roster roster, String regionId, RoundView nationalView, boolean isLate, RoundDirective directive, Liveness liveness) {
+   this(roster, regionId, regionId, nationalView, isLate, directive, liveness);
+ }
+
+ boolean isReplaced() {
+   return !Assignments.getAssigneeId(regionId, nationalView.getAssignment()).equals(groupId);
+ }
+}
 
   private RegionalPolicy() {}
 
   public static Set<Action> decide(Round round, Inputs inputs) {
-    RoundView national = inputs.nationalView();
-    if (national.getRound() > round.getNumber()) {
-      return Set.of(decideOpening(round, inputs));
-    }
+ Set<Action> actions = new LinkedHashSet<>();
+ for (Action action : decideUnfenced(round, inputs)) {
+   actions.add(action instanceof Action.Propose(Command command)
+     ? new Action.Propose(command.toBuilder().setAssignmentNumber(round.getAssignment().getNumber()).build()) : action);
+ }
+ return actions;
+}
+
+private static Set<Action> decideUnfenced(Round round, Inputs inputs) {
+ RoundView national = inputs.nationalView();
+ if (national.getRound() > round.getNumber()) { return decideOpening(round, inputs).map(Set::of).orElse(Set.of()); }
+ if (national.getRound() == round.getNumber() && !national.getAssignment().equals(round.getAssignment())) {
+   return Set.of(createReassignment(round, inputs));
+ }
+ if (round.getIsReplaced()) {
+   return Rounds.isInProgress(round) && Rounds.isAtLeast(getNationalPhase(round, inputs), Phase.PHASE_SEALED) ? Set.of(createMovedRefusal(round)) : Set.of();
+ }
     Set<Action> actions = new LinkedHashSet<>();
     long number = round.getNumber();
     switch (round.getPhase()) {
@@ -58,9 +77,14 @@ public final class RegionalPolicy {
       case PHASE_COLLECTING -> {
         actions.add(new Action.Accumulate(number));
         if (Rounds.countAcceptedSites(round) >= Roster.MIN_REGION_SITES) {
-          actions.add(new Action.ForwardShares(number));
-        }
-        decideCommand(round, inputs).map(Action.Propose::new).ifPresent(actions::add);
+          actions.add(new Action.ForwardShares(number)); }
+ for (String siteId : Assignments.getMissingIds(round)) {
+   ChildReport report = inputs.liveness().reports().get(siteId);
+   if (report == null || (report.getFinishedRound() == number && report.hasRefusal())) {
+     actions.add(new Action.RequestHandover(number, siteId));
+   }
+ }
+ decideCommand(round, inputs).map(Action.Propose::new).ifPresent(actions::add);
       }
       case PHASE_SEALED -> {
         actions.add(new Action.Accumulate(number));
@@ -80,6 +104,9 @@ public final class RegionalPolicy {
         Commands.createRegionalOpen(inputs.nationalView(), inputs.roster(), inputs.regionId())
             .toBuilder();
     builder.getOpenBuilder().setIsLate(inputs.isLate());
+ if (inputs.nationalView().hasAssignment()) {
+   builder.getOpenBuilder().setAssignment(inputs.nationalView().getAssignment()).setIsReplaced(inputs.isReplaced());
+ }
     var state = GroupTransitions.INITIAL_STATE.toBuilder().setRound(previous).build();
     Command open = builder.build();
     Round opened = GroupTransitions.apply(Tier.REGIONAL, state, open).getRound();
@@ -110,7 +137,7 @@ public final class RegionalPolicy {
                 || inputs.liveness().silentIds().contains(site.id());
       }
     }
-    ChildReport.Builder report = ChildReport.newBuilder().setCheckIn(checkIn);
+    ChildReport.Builder report = ChildReport.newBuilder().setCheckIn(checkIn).setAssignmentNumber(round.getAssignment().getNumber());
     report
         .getCheckInBuilder()
         .setRound(round.getNumber())
@@ -138,10 +165,32 @@ public final class RegionalPolicy {
         .build();
   }
 
-  /** An ended round needs no model, but sites recover their spend only once it is committed. */
-  private static Action decideOpening(Round previous, Inputs inputs) {
-    RoundView national = inputs.nationalView();
-    long number = previous.getNumber();
+  private static Optional<Action> decideOpening(Round previous, Inputs inputs) {
+ boolean hasMoved = previous.getIsReplaced() || previous.getAssignment().getNumber() != inputs.nationalView().getAssignment().getNumber();
+ if (Rounds.isInProgress(previous) && hasMoved) {
+   // The version may have another group's list, so this one must not end as delivered.
+   return Optional.of(createMovedRefusal(previous));
+ }
+ if (inputs.isReplaced() && !inputs.groupId().equals(inputs.regionId())) {
+   // A former standby only redirects its remaining sites.
+   return previous.getNumber() == 0 || previous.getIsReplaced() ? Optional.empty() : Optional.of(createReassignment(previous, inputs));
+ }
+ return Optional.of(decideOwnOpening(previous, inputs));
+}
+
+private static Action createReassignment(Round round, Inputs inputs) {
+ RoundView national = inputs.nationalView();
+ var reassignment = Reassignment.newBuilder().setAssignment(national.getAssignment()).setIsReplaced(inputs.isReplaced())
+    .setReopens(national.getRound() == round.getNumber() && !Rounds.isAtLeast(national.getPhase(), Phase.PHASE_SEALED));
+ return new Action.Propose(Commands.forRound(round.getNumber()).setReassign(reassignment).build());
+}
+
+private static Action createMovedRefusal(Round round) {
+ return new Action.Propose(Commands.createRefusal(round.getNumber(), Reason.ROUND_CLOSED, "the region moved to another group"));
+}
+
+/** An ended round needs no model, but sites recover their spend only once it is committed. */
+private static Action decideOwnOpening(Round previous, Inputs inputs) { RoundView national = inputs.nationalView(); long number = previous.getNumber();
     if (Rounds.isInProgress(previous)
         && !previous.getSpec().isEmpty()
         && national.containsOmittedRounds(number)) {
@@ -189,8 +238,8 @@ public final class RegionalPolicy {
                   .formatted(round.getRosterVersion(), inputs.roster().getVersion())));
     }
     Set<String> unwillingIds = isOpen ? findSitesAboveFloor(inputs) : Set.of();
-    int awaitedCount =
-        countUndecided(round, Sets.union(selectOmissibleIds(round, inputs), unwillingIds));
+    Set<String> missingIds = Assignments.getMissingIds(round);
+ int awaitedCount = countUndecided(round, Sets.difference(Sets.union(selectOmissibleIds(round, inputs), unwillingIds), missingIds));
     int possibleCount = Rounds.countAcceptedSites(round) + awaitedCount;
     if (possibleCount < Roster.MIN_REGION_SITES) {
       return Optional.of(
@@ -207,14 +256,11 @@ public final class RegionalPolicy {
     }
     boolean deadlinePassed = nationalPhase == Phase.PHASE_DEADLINE_PASSED;
     if (round.getPhase() == Phase.PHASE_COLLECTING) {
-      return awaitedCount == 0 || deadlinePassed
+      return awaitedCount == 0 || (deadlinePassed && missingIds.isEmpty())
           ? Optional.of(Commands.createSeal(number))
           : Optional.empty();
     }
-    if (deadlinePassed) {
-      return Optional.of(
-          Commands.createRefusal(
-              number, Reason.DEADLINE_MISSED, "the deadline passed before 8 sites had the spec"));
+    if (deadlinePassed && !round.getAssignment().getIsAfterSpec()) { return Optional.of( Commands.createRefusal( number, Reason.DEADLINE_MISSED, "the deadline passed before 8 sites had the spec"));
     }
     return decideSpec(round, inputs);
   }
@@ -266,11 +312,11 @@ public final class RegionalPolicy {
         .keySet();
   }
 
-  /** No site trains in a region that lacks 8 willing ones. */
+  /** No site trains in a region that lacks 8 willing ones. After a move, some may have paid. */
   private static Optional<Command> decideSpec(Round round, Inputs inputs) {
     ByteString spec = inputs.nationalView().getSpec();
-    if (getNationalPhase(round, inputs) != Phase.PHASE_COLLECTING
-        || spec.isEmpty()
+    boolean mayHavePaid = round.getAssignment().getIsAfterSpec();
+ if ((getNationalPhase(round, inputs) != Phase.PHASE_COLLECTING && !mayHavePaid) || round.getIsReplaced() || spec.isEmpty()
         || hasOlderRoster(round, inputs)) {
       return Optional.empty();
     }
@@ -282,7 +328,7 @@ public final class RegionalPolicy {
                 && inputs.liveness().getReport(site.getId()).getCheckIn().getSiteCount() > 0;
     List<Integer> siteCounts =
         round.getChildrenList().stream().map(site -> isWilling.test(site) ? 1 : 0).toList();
-    return Collections.frequency(siteCounts, 1) >= Roster.MIN_REGION_SITES
+    return mayHavePaid || Collections.frequency(siteCounts, 1) >= Roster.MIN_REGION_SITES
         ? Optional.of(
             Commands.createSpec(round.getNumber(), spec).toBuilder()
                 .addAllCheckedInSiteCounts(siteCounts)
@@ -292,8 +338,7 @@ public final class RegionalPolicy {
 
   /** Returns whether the national tier still collects under the spec of the regional round. */
   public static boolean mayOfferSpec(Round round, RoundView nationalView) {
-    return nationalView.getPhase() == Phase.PHASE_COLLECTING
-        && nationalView.getSpec().equals(round.getSpec());
+    return !round.getIsReplaced() && nationalView.getPhase() == Phase.PHASE_COLLECTING && nationalView.getSpec().equals(round.getSpec());
   }
 
   /** Returns the trial upload that must precede the next check-in, unless it has passed. */

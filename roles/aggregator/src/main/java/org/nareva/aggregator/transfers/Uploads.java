@@ -43,7 +43,7 @@ final class Uploads {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(1);
 
-  /** A region sends its copies while the leader is still committing the reservation. */
+  /** A follower may apply the reservation only after the region has started its copy. */
   private static final Duration COPY_RESERVATION_TIMEOUT = Duration.ofSeconds(2);
 
   private record OpenUpload(Round round, Child child, PayloadWriter writer) {

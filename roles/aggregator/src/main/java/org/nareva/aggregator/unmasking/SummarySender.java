@@ -45,7 +45,8 @@ public final class SummarySender {
   public void deliverSummary(long number) throws IOException, InterruptedException {
     Round round = replica.getRound();
     Rounds.requireSealed(round, number);
-    Path file = replica.config.getDataDirectory().resolve(FILE_NAME);
+ long assignmentNumber = round.getAssignment().getNumber();
+    Path file = replica.config.getDataDirectory().resolve(replica.isAdopted() ? replica.getRegionId() + "." + FILE_NAME : FILE_NAME);
     BlobId summary;
     try {
       summary = writeSummary(round, file);
@@ -53,19 +54,19 @@ public final class SummarySender {
       String siteId = findSiteWithLostPayload(round).orElseThrow(() -> e);
       replica.commit(
           Commands.createRefusal(
-              number, Reason.PAYLOAD_LOST, "no replica has an intact payload of " + siteId));
+              number, Reason.PAYLOAD_LOST, "no replica has an intact payload of " + siteId).toBuilder().setAssignmentNumber(assignmentNumber).build());
       return;
     }
     ReplicaSignature signature =
         SummarySignatures.signSummary(
             replica.config.getIdentity(), Blobs.toRef(summary), replica.getSpec(round.getSpec()));
-    Command.Builder outcome = Commands.forRound(number);
+    Command.Builder outcome = Commands.forRound(number).setAssignmentNumber(assignmentNumber);
     try {
       national.deliver(
           Offer.newBuilder()
               .setRound(number)
               .setPayload(Blobs.toRef(summary))
-              .setSignature(signature)
+              .setSignature(signature).setAssignmentNumber(assignmentNumber)
               .addAllHeaders(Rounds.getAcceptedHeaders(round))
               .build(),
           file);
