@@ -1,5 +1,9 @@
 package org.nareva.config;
 
+import java.util.Map;
+import java.util.HashMap;
+
+
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;

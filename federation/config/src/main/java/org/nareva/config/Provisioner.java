@@ -1,5 +1,8 @@
 package org.nareva.config;
 
+import org.nareva.protocol.v1.RosterDocument;
+
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;

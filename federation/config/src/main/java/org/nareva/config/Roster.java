@@ -1,5 +1,8 @@
 package org.nareva.config;
 
+import org.nareva.protocol.v1.StandbyList;
+
+
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import com.google.protobuf.ByteString;

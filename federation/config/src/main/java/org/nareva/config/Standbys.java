@@ -1,5 +1,16 @@
 package org.nareva.config;
 
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.List;
+import java.util.Collection;
+import org.nareva.protocol.v1.StandbyList;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Iterables;
+import java.util.stream.Stream;
+
+
 /** The rules for the ordered lists of regions whose groups may serve another region's sites. */
 final class Standbys {
   private static final int DEFAULT_COUNT = 2;

@@ -1,5 +1,9 @@
 package org.nareva.aggregator;
 
+import org.nareva.aggregator.rounds.Aggregation;
+import org.nareva.aggregator.rounds.AdoptedRegions;
+
+
 import io.grpc.BindableService;
 import io.grpc.ServerInterceptor;
 import java.io.IOException;
@@ -112,7 +116,7 @@ public final class AggregatorNode implements AutoCloseable {
     RunningSum sum = new RunningSum(replica);
     TierRole role =
         replica.tier == Tier.NATIONAL
-            ? new NationalRole(replica)
+            ? new NationalRole(replica, children)
             : new RegionalRole(replica, sum, children);
     closers.push(role::close);
     RosterUpdates rosters = new RosterUpdates(replica, role);
@@ -124,18 +128,17 @@ public final class AggregatorNode implements AutoCloseable {
     // Members have their own queues, apart from those of the read API.
     BatchedVersions versions = new BatchedVersions(role.getVersionSource());
     closers.push(versions::close);
-    var authorizer = new Authorizer(replica, role, children);
-    var binder = new MethodBinder();
-    role.bindMethods(binder, authorizer);
-    var subscriptions = new Subscriptions(replica, role, children);
-    subscriptions.bindMethods(binder, authorizer);
+    var marshaller = new UploadChunkMarshaller();
+ var downloads = new Downloads(replica, files);
+ var aggregation = new Aggregation(replica, role, sum, children);
+ var adopted = new AdoptedRegions(replica, role, marshaller, downloads);
+ Authorizer authorizer = aggregation.authorizer;
+ MethodBinder binder = aggregation.bindMethods(marshaller, downloads);
     new VersionHandlers(authorizer, versions).bindMethods(binder);
     new OperatorHandlers(replica, authorizer, rosters).bindMethods(binder);
-    var statusHandlers = new StatusHandlers(replica, role, children, health);
-    statusHandlers.bindMethods(binder);
-    var marshaller = new UploadChunkMarshaller();
-    new TransferHandlers(replica, authorizer, children, role, new Downloads(replica, files))
-        .bindMethods(binder, marshaller);
+    var statusHandlers = new StatusHandlers(replica, role, children, adopted, health);
+    statusHandlers.bindMethods(binder, authorizer);
+ binder.routeCalls(adopted::findBinder);
     List<ServerInterceptor> interceptors = new ArrayList<>(options.interceptors());
     interceptors.addFirst(marshaller);
     List<BindableService> services = new ArrayList<>(role.getServices());
@@ -149,6 +152,6 @@ public final class AggregatorNode implements AutoCloseable {
             ? new Dashboard(replica.config, new ReplicaDashboardSource(files, replica))
             : null;
     closers.push(ReadApi.start(replica.config, role.getVersionSource(), files, dashboard)::close);
-    closers.push(new LeaderLoop(replica, role, sum, children, subscriptions)::close);
+    closers.push(new LeaderLoop(aggregation, adopted)::close);
   }
 }

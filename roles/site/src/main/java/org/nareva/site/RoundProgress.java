@@ -11,6 +11,7 @@ import org.nareva.site.records.RecordsState;
  * @param checksModelFirst whether the site refused its previous model. It then checks this one
  *     before it checks in, since a check-in raises the floor that the other sites must reach.
  * @param model the downloaded model, which the update comes from
+ * @param isDelivered whether the site has got a receipt since this progress started
  */
 public record RoundProgress(
     long round,
@@ -18,7 +19,15 @@ public record RoundProgress(
     Readiness readiness,
     boolean mayTrain,
     boolean checksModelFirst,
-    @Nullable BlobRef model) {
+    @Nullable BlobRef model, boolean isDelivered) {
+  public RoundProgress(long round, RecordsState records, Readiness readiness, boolean mayTrain, boolean checksModelFirst, @Nullable BlobRef model) {
+    this(round, records, readiness, mayTrain, checksModelFirst, model, /* isDelivered= */ false);
+  }
+
+  public RoundProgress withDelivery() {
+    return new RoundProgress(round, records, readiness, mayTrain, checksModelFirst, model, /* isDelivered= */ true);
+  }
+
   public static RoundProgress start(long round) {
     return new RoundProgress(
         round,
@@ -30,11 +39,11 @@ public record RoundProgress(
   }
 
   RoundProgress withCondition(RecordsState state, Readiness newReadiness) {
-    return new RoundProgress(round, state, newReadiness, mayTrain, checksModelFirst, model);
+    return new RoundProgress(round, state, newReadiness, mayTrain, checksModelFirst, model, isDelivered);
   }
 
   public RoundProgress withModel(BlobRef downloadedModel) {
     return new RoundProgress(
-        round, records, readiness, mayTrain, checksModelFirst, downloadedModel);
+        round, records, readiness, mayTrain, checksModelFirst, downloadedModel, isDelivered);
   }
 }

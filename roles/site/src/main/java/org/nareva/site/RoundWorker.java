@@ -52,6 +52,8 @@ final class RoundWorker implements Runnable {
   private BlobRef modelFile = BlobRef.getDefaultInstance();
   private boolean payloadVerified;
   private boolean outcomeReported;
+ private boolean hasDeclined;
+ private boolean isOpeningReported;
   private volatile boolean delivering;
 
   /** {@code firstRound} is the first round that this process saw. */
@@ -71,11 +73,25 @@ final class RoundWorker implements Runnable {
     return delivering;
   }
 
-  @Override
-  public void run() {
-    try {
-      try {
-        performActions();
+  /** Starts again under each new assignment, unless the site has declined or the round has closed. */
+ @Override
+ public void run() {
+   try {
+     boolean isMoved = true;
+     while (isMoved) {
+       long assignment = site.subscription().getView().getAssignment().getNumber();
+       runAssignment();
+       isMoved = !hasDeclined && !SiteStateMachine.isClosed(round,
+           site.subscription().awaitView(view -> SiteStateMachine.isClosed(round, view) || view.getAssignment().getNumber() != assignment));
+       progress = isMoved ? site.createProgress(round) : progress;
+ }
+ } catch (InterruptedException _) {
+     // The round has closed or the node is stopping. This thread ends in either case.
+   }
+   reportEnd();
+ }
+
+ private void runAssignment() throws InterruptedException { try { performActions();
       } catch (RefusedException refusal) {
         declineRound(refusal.getRefusal());
       } catch (DamagedReleaseException damage) {
@@ -89,12 +105,17 @@ final class RoundWorker implements Runnable {
             Reason.STORAGE_FAILURE,
             "the site cannot use its data directory, or start its trainer");
       } catch (RuntimeException failure) {
-        handleFailure(failure, Reason.REASON_UNSPECIFIED, "the site had an internal error");
-      }
-    } catch (InterruptedException _) {
-      // The round has closed or the node is stopping. This thread ends in either case.
-    }
-    notes.forEach(this::recordNote);
+        handleFailure(failure, Reason.REASON_UNSPECIFIED, "the site had an internal error"); }
+ recordNotes();
+ }
+
+ private void recordNotes() {
+   notes.forEach(this::recordNote);
+   notes.clear();
+ }
+
+ private void reportEnd() {
+ recordNotes();
     RoundView view = site.subscription().getView();
     if (!outcomeReported && SiteStateMachine.isClosed(round, view)) {
       reportRefusal(
@@ -110,7 +131,7 @@ final class RoundWorker implements Runnable {
       outcomeReported = true;
       return;
     }
-    emitEvent(new SiteEvent.RoundOpened(round));
+    if (!isOpeningReported) { isOpeningReported = true; emitEvent(new SiteEvent.RoundOpened(round)); }
     if (site.storageMonitor().hasFailed()) {
       site.storageMonitor().probeStorage(); // A repaired site joins this round.
     }
@@ -310,25 +331,21 @@ final class RoundWorker implements Runnable {
       delivering = false;
     }
     outcomeReported = true;
-    recordDelivery(entry, receipt, site.ledger(), site.outbox(), site.listener());
+    progress = progress.withDelivery();
+ recordDelivery(entry, receipt, site.ledger(), site.listener());
   }
 
   static void recordDelivery(
       LedgerEntry entry,
       Receipt receipt,
-      Ledger ledger,
-      Outbox outbox,
-      Consumer<SiteEvent> listener)
+      Ledger ledger, Consumer<SiteEvent> listener)
       throws IOException {
     try {
       // First the event: after a crash between the two, it is repeated instead of lost.
       listener.accept(new SiteEvent.Delivered(receipt));
     } finally {
       PlatformTask.run(
-          () -> {
-            ledger.recordReceipt(entry, receipt);
-            outbox.deletePayloads(entry.getHeader().getRound());
-          });
+          () -> ledger.recordReceipt(entry, receipt));
     }
   }
 
@@ -359,7 +376,8 @@ final class RoundWorker implements Runnable {
       // failed.
       startRetrial();
     }
-    emitEvent(new SiteEvent.Declined(round, refusal));
+    hasDeclined = true;
+emitEvent(new SiteEvent.Declined(round, refusal));
     site.subscription().updateReport(report -> report.setFinishedRound(round).setRefusal(refusal));
   }
 

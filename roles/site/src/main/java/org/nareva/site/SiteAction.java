@@ -30,7 +30,7 @@ public sealed interface SiteAction {
   record Draw(RoundSpec spec, BlobRef model, long totalSpent) implements SiteAction {}
 
   /**
-   * Offer the recorded release, and commit the receipt to the ledger. Without its payload, this
+   * Offer the recorded release, again if a new assignee needs it, and commit the receipt. Without its payload, this
    * succeeds only if the region has already accepted it; otherwise the site declines.
    */
   record Deliver(LedgerEntry entry) implements SiteAction {}

@@ -1,5 +1,8 @@
 package org.nareva.site;
 
+import java.util.function.Predicate;
+
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -255,20 +258,15 @@ public final class SiteNode implements AutoCloseable {
   }
 
   private void superviseRounds() {
-    long closedRound = 0;
-    long firstRound = Long.MAX_VALUE;
-    try {
-      while (true) {
-        reconcileBetweenRounds(closedRound);
-        awaitRoundAfter(closedRound);
-        RoundView view = site.subscription().getView();
-        closedRound = view.getRound();
+    RoundView closed = RoundView.getDefaultInstance();
+ long firstRound = Long.MAX_VALUE; try { while (true) { reconcileBetweenRounds(closed.getRound()); awaitViewAfter(closed);
+ RoundView view = site.subscription().getView();
         firstRound = Math.min(firstRound, view.getRound());
         if (!SiteStateMachine.isClosed(view.getRound(), view)) {
           deletePayloads(view.getRound() - 1);
-          runRound(view.getRound(), firstRound);
-        }
-        deletePayloads(closedRound);
+          view = runRound(view.getRound(), firstRound); }
+ closed = view;
+ deletePayloads(SiteStateMachine.getLastSettledRound(closed));
       }
     } catch (InterruptedException _) {
       LOGGER.debug("{} stopped", siteId);
@@ -276,8 +274,10 @@ public final class SiteNode implements AutoCloseable {
   }
 
   /** Keeps the check-in current meanwhile, since the records or the roster can change. */
-  private void awaitRoundAfter(long closedRound) throws InterruptedException {
-    do {
+  private void awaitViewAfter(RoundView closed) throws InterruptedException {
+ long closedRound = closed.getRound();
+ Predicate<RoundView> isLater = view -> view.getRound() > 0 && RoundSubscription.isLater(view, closed);
+ do {
       try {
         SpendRecovery.reconcileLedger(site, closedRound);
         site.trialUpload().startIfPending(site);
@@ -286,26 +286,23 @@ public final class SiteNode implements AutoCloseable {
         // The next round's worker reports the failure.
         SiteContext.withdrawCheckIn(site.subscription());
       }
-    } while (!site.subscription().awaitRoundAfter(closedRound, Schedule.IDLE_HEARTBEAT_INTERVAL));
+    } while (!isLater.test(site.subscription().awaitView(isLater, Schedule.IDLE_HEARTBEAT_INTERVAL)));
   }
 
-  /** Returns once the round has closed and its worker has ended. */
-  private void runRound(long round, long firstRound) throws InterruptedException {
+  /** Returns a view of {@code round} that shows it closed, once its worker has ended. */ private RoundView runRound(long round, long firstRound) throws InterruptedException {
     var worker = new RoundWorker(site, round, firstRound);
     Thread thread = Thread.ofVirtual().name(siteId + "-round-" + round).start(worker);
     try {
-      site.subscription().awaitView(view -> SiteStateMachine.isClosed(round, view));
+      RoundView closed = site.subscription().awaitView(view -> SiteStateMachine.isClosed(round, view));
       // A receipt waits for the national log, and so does the end of a sealed regional round.
       for (int count = 0; count < MAX_RECEIPT_GRACE_COUNT && worker.isDelivering(); count++) {
         RoundView view = site.subscription().getView();
         if (thread.join(RECEIPT_GRACE)
             || view.getRound() > round
             || view.getPhase() != Phase.PHASE_SEALED) {
-          break;
-        }
-      }
-    } finally {
-      stopThread(thread);
+          break; } }
+ return closed.getRound() == round ? closed : RoundView.newBuilder().setRound(round).setPhase(Phase.PHASE_ENDED).build();
+ } finally { stopThread(thread);
     }
   }
 

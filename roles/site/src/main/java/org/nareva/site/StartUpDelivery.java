@@ -85,7 +85,7 @@ public final class StartUpDelivery implements AutoCloseable {
         Path payload = outbox.getPath(entry.getHeader().getRound());
         if (Files.exists(payload)) {
           Receipt receipt = upstream.deliver(entry.createOffer(), payload);
-          RoundWorker.recordDelivery(entry, receipt, ledger, outbox, listener);
+          RoundWorker.recordDelivery(entry, receipt, ledger, listener);
         }
       }
     }

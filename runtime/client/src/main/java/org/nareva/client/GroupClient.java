@@ -395,7 +395,9 @@ public final class GroupClient implements Upstream {
     return statuses;
   }
 
-  /** Returns whether a roster has moved the caller, or has removed or recreated the group. */
+  public String getGroupId() { return groupId; }
+
+/** Returns whether a roster has moved the caller, or has removed or recreated the group. */
   public boolean isObsolete() {
     return !config.getSelf().group().equals(selfGroupId)
         || !config.getRoster().getReplicas(groupId).stream()

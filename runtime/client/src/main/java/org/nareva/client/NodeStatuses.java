@@ -47,7 +47,18 @@ public record NodeStatuses(
     return findNewest(roster.getReplicas(groupId)).orElse(ReplicaStatus.getDefaultInstance());
   }
 
-  /** Returns false if the state of a {@code national} replica may lag, or be a backup's. */
+  /** Returns the standby to which the national tier has assigned a region, if it answers for it. */
+ public Optional<String> findStandbyId(String regionId) {
+   return Optional.ofNullable(getNewest(Roster.NATIONAL_GROUP).getStandbyIdsMap().get(regionId))
+       .filter(standbyId -> getNewest(standbyId).containsAdoptedRegions(regionId));
+ }
+
+ /** Returns the status of a region's sites, from the group that serves them. */
+ public ReplicaStatus getAssigneeStatus(String regionId) {
+   return findStandbyId(regionId).map(id -> getNewest(id).getAdoptedRegionsOrThrow(regionId)).orElseGet(() -> getNewest(regionId));
+ }
+
+ /** Returns false if the state of a {@code national} replica may lag, or be a backup's. */
   public static boolean isCurrent(ReplicaStatus national) {
     return national.getLeader() && national.getRecoveryProgress().isEmpty();
   }

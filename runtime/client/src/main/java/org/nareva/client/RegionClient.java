@@ -1,83 +1,175 @@
 package org.nareva.client;
 
-import com.google.protobuf.ByteString;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
+import org.nareva.protocol.v1.Offer;
 import java.util.List;
+import java.time.Duration;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import org.nareva.config.NodeConfig;
 import org.nareva.protocol.v1.BlobRef;
-import org.nareva.protocol.v1.GrantRequest;
-import org.nareva.protocol.v1.Offer;
-import org.nareva.protocol.v1.Receipt;
+import org.nareva.protocol.v1.ChildReport;
+import org.slf4j.LoggerFactory;
 import org.nareva.protocol.v1.SpendRecord;
+import com.google.protobuf.ByteString;
+import org.nareva.protocol.v1.RoundView;
+import java.nio.file.Path;
+import org.nareva.protocol.v1.GrantRequest;
+import org.nareva.protocol.v1.Assignment;
+import org.nareva.protocol.v1.Receipt;
+import org.slf4j.Logger;
+import io.grpc.ClientInterceptor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.io.IOException;
+
 
 /**
- * A site's client of the region that its current roster names. When a roster moves the site or
- * recreates its region, calls to the previous region fail with {@link UnavailableException} at
- * their next retry.
+ * A site's client of the group that serves its region: the region's own, or a standby. It follows
+ * the highest assignment that it has seen, and each call continues at the new assignee.
+ *
+ * <p>When a roster moves the site or recreates its region, calls continue at that region's group.
  */
 public final class RegionClient implements Upstream {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RegionClient.class);
+
+  @FunctionalInterface
+  private interface Call<T, E extends Exception> {
+    T sendTo(GroupClient client) throws E, InterruptedException;
+  }
 
   private final NodeConfig config;
-
+  private final List<ClientInterceptor> interceptors;
+  private String regionId;
+  private long round;
+  private Assignment assignment = Assignment.getDefaultInstance();
   private GroupClient client;
   private boolean closed;
 
-  public RegionClient(NodeConfig config) {
+  public RegionClient(NodeConfig config) { this(config, List.of()); }
+
+  public RegionClient(NodeConfig config, List<ClientInterceptor> interceptors) {
     this.config = config;
-    client = new GroupClient(config, config.getSelf().group(), List.of());
+    this.interceptors = interceptors;
+    regionId = config.getSelf().group();
+    client = new GroupClient(config, regionId, interceptors);
   }
 
+  /** Passes on only the assignee's views. Those of another group only name the assignee. */
   @Override
   public void subscribe(Subscriber subscriber) throws InterruptedException {
-    getClient().subscribe(subscriber);
+    try (var search = new AssignmentSearch(config, interceptors, this::getAssigneeId, this::followAssignment)) {
+      callAssignee(group -> {
+        group.subscribe(new Subscriber() {
+          @Override
+          public ChildReport takeReport() throws InterruptedException {
+            ChildReport report = subscriber.takeReport();
+            search.recordReport(report);
+            return report;
+          }
+
+          @Override
+          public boolean hasNewReport() { return subscriber.hasNewReport(); }
+
+          @Override
+          public void handleView(RoundView view) throws InterruptedException {
+            search.recordView(view);
+            followAssignment(view.getRound(), view.getAssignment());
+            if (view.getRound() == 0 || isAssignee(group, view.getAssignment())) {
+              subscriber.handleView(view);
+            }
+          }
+        });
+        return group;
+      });
+    }
   }
 
   @Override
-  public SpendRecord getSpend(ByteString nonce) throws InterruptedException {
-    return getClient().getSpend(nonce);
+  public SpendRecord getSpend(ByteString nonce) throws InterruptedException { return callAssignee(group -> group.getSpend(nonce)); }
+
+  @Override
+  public long requestGrant(GrantRequest request) throws InterruptedException { return callAssignee(group -> group.requestGrant(request)); }
+
+  @Override
+  public boolean uploadTrial(long size, Duration timeout) throws InterruptedException { return getClient().uploadTrial(size, timeout); }
+
+  @Override
+  public Receipt deliver(Offer offer, Path payload) throws IOException, InterruptedException { return callAssignee(group -> group.deliver(offer, payload)); }
+
+  @Override
+  public void download(BlobRef blob, long offset, Sink sink) throws IOException, InterruptedException {
+    var nextOffset = new AtomicLong(offset);
+    callAssignee(group -> {
+      group.download(blob, nextOffset.get(), countBytes(sink, nextOffset));
+      return group;
+    });
   }
 
   @Override
-  public long requestGrant(GrantRequest request) throws InterruptedException {
-    return getClient().requestGrant(request);
-  }
-
-  @Override
-  public boolean uploadTrial(long size, Duration timeout) throws InterruptedException {
-    return getClient().uploadTrial(size, timeout);
-  }
-
-  @Override
-  public Receipt deliver(Offer offer, Path payload) throws IOException, InterruptedException {
-    return getClient().deliver(offer, payload);
-  }
-
-  @Override
-  public void download(BlobRef blob, long offset, Sink sink)
-      throws IOException, InterruptedException {
-    getClient().download(blob, offset, sink);
-  }
-
-  @Override
-  public void downloadAsReader(BlobRef blob, long offset, Sink sink)
-      throws IOException, InterruptedException {
-    getClient().downloadAsReader(blob, offset, sink);
+  public void downloadAsReader(BlobRef blob, long offset, Sink sink) throws IOException, InterruptedException {
+    var nextOffset = new AtomicLong(offset);
+    callAssignee(group -> {
+      group.downloadAsReader(blob, nextOffset.get(), countBytes(sink, nextOffset));
+      return group;
+    });
   }
 
   @Override
   public synchronized void close() {
     closed = true;
-
     client.close();
   }
 
+  private boolean isAssignee(GroupClient group, Assignment candidate) {
+    String standbyId = candidate.getStandbyId();
+    return group.getGroupId().equals(standbyId.isEmpty() ? config.getSelf().group() : standbyId);
+  }
+
+  private static Sink countBytes(Sink sink, AtomicLong nextOffset) {
+    return data -> {
+      nextOffset.addAndGet(data.remaining());
+      sink.accept(data);
+    };
+  }
+
+  /** A move closes the former assignee's client, which ends its calls. */
+  @CanIgnoreReturnValue
+  private <T, E extends Exception> T callAssignee(Call<T, E> call) throws E, InterruptedException {
+    while (true) {
+      GroupClient group = getClient();
+      try {
+        return call.sendTo(group);
+      } catch (UnavailableException failure) {
+        if (getClient().equals(group)) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private synchronized void followAssignment(long nextRound, Assignment next) {
+    if (nextRound > round || (nextRound == round && next.getNumber() > assignment.getNumber())) {
+      round = nextRound;
+      assignment = next;
+      var _ = getClient();
+    }
+  }
+
+  private synchronized String getAssigneeId() { return getClient().getGroupId(); }
+
   private synchronized GroupClient getClient() {
-    String currentId = config.getSelf().group();
-    if (!closed && client.isObsolete() && config.getRoster().getRegionIds().contains(currentId)) {
+    List<String> hostIds = config.getRoster().getHostIds(config.getSelf().group());
+    if (closed || hostIds.isEmpty()) {
+      return client;
+    }
+    if (!regionId.equals(hostIds.getFirst())) {
+      regionId = hostIds.getFirst();
+      round = 0;
+      assignment = Assignment.getDefaultInstance();
+    }
+    String groupId = hostIds.contains(assignment.getStandbyId()) ? assignment.getStandbyId() : regionId;
+    if (client.isObsolete() || !groupId.equals(client.getGroupId())) {
+      LOGGER.info("{} is served by group {} from now on", config.getSelf().id(), groupId);
       client.close();
-      client = new GroupClient(config, currentId, List.of());
+      client = new GroupClient(config, groupId, interceptors);
     }
     return client;
   }

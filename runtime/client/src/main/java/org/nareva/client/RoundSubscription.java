@@ -1,5 +1,8 @@
 package org.nareva.client;
 
+import org.nareva.protocol.v1.HostNotice;
+
+
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ComparisonChain;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -42,7 +45,8 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   private @Nullable RoundView firstView;
   private RoundDirective directive = RoundDirective.getDefaultInstance();
   private long openedAtNanos;
-  private long answeredAtNanos;
+  private long answeredAtNanos = System.nanoTime();
+ private HostNotice notice = HostNotice.getDefaultInstance();
   private ChildReport report = ChildReport.getDefaultInstance();
   private long viewChangedAtNanos;
   private Duration lastInterval = Duration.ZERO;
@@ -64,7 +68,7 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   public static boolean isLater(RoundView view, RoundView previous) {
     return ComparisonChain.start()
             .compare(view.getRound(), previous.getRound())
-            .compare(view.getPhaseValue(), previous.getPhaseValue())
+            .compare(view.getAssignment().getNumber(), previous.getAssignment().getNumber()).compare(view.getPhaseValue(), previous.getPhaseValue())
             .compareFalseFirst(view.hasRefusal(), previous.hasRefusal())
             .compareTrueFirst(view.getSpec().isEmpty(), previous.getSpec().isEmpty())
             .compare(view.getLastLostRound(), previous.getLastLostRound())
@@ -113,7 +117,12 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     return directive;
   }
 
-  /** Returns whether the view's round had its spec before this subscription began. */
+  public synchronized HostNotice getNotice() { return notice; }
+
+ /** Returns the {@link System#nanoTime} of the leader's last message, or else of this object's creation. */
+ public synchronized long getAnsweredAtNanos() { return answeredAtNanos; }
+
+ /** Returns whether the view's round had its spec before this subscription began. */
   public synchronized boolean isLate() {
     return firstView != null
         && firstView.getRound() == view.getRound()
@@ -144,12 +153,6 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     return view;
   }
 
-  /** Returns whether a round after {@code round} has opened within {@code timeout}. */
-  public synchronized boolean awaitRoundAfter(long round, Duration timeout)
-      throws InterruptedException {
-    return awaitView(next -> next.getRound() > round, timeout).getRound() > round;
-  }
-
   @Override
   public synchronized ChildReport takeReport() {
     hasNewReport = false;
@@ -175,7 +178,8 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
 
   @Override
   public synchronized void handleView(RoundView next) {
-    answeredAtNanos = System.nanoTime();
+    boolean endsOutage = System.nanoTime() - answeredAtNanos >= Schedule.SEARCH_DELAY.toNanos();
+ answeredAtNanos = System.nanoTime();
     // Unlike an acknowledgement, even the view before round 1 has a model.
     if (firstView == null && next.hasModel()) {
       firstView = next;
@@ -183,8 +187,10 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     updateOpeningTime(next);
     if (next.getRound() == 0) {
       RoundDirective previous = directive;
-      directive = next.getDirective();
-      if (directive.getRound() != previous.getRound()
+      HostNotice previousNotice = notice;
+ directive = next.getDirective();
+ notice = next.getNotice();
+ if (endsOutage || !notice.equals(previousNotice) ||directive.getRound() != previous.getRound()
           || directive.getSealRule() != previous.getSealRule()) {
         onViewChange.run();
       }
@@ -238,7 +244,11 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
           ? schedule.getHeartbeatInterval()
           : Schedule.IDLE_HEARTBEAT_INTERVAL;
     }
-    long now = System.nanoTime();
+    if (view.getPhase() == Phase.PHASE_SEALED) {
+   // If the group fails before it delivers, a standby waits for this site.
+   return Schedule.IDLE_HEARTBEAT_INTERVAL;
+ }
+ long now = System.nanoTime();
     long overdueNanos =
         Math.min(now - openedAtNanos - schedule.period().toNanos(), now - viewChangedAtNanos);
     if (view.getRound() == schedule.maxRounds()

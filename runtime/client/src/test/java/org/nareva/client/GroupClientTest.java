@@ -134,7 +134,7 @@ class GroupClientTest {
 
       subscription.updateReport(report -> report.setFinishedRound(1));
 
-      assertThat(subscription.awaitRoundAfter(1, TIMEOUT)).isTrue();
+      assertThat(subscription.awaitView(view -> view.getRound() > 1, TIMEOUT).getRound()).isGreaterThan(1);
       assertThat(group.getSteps("report").getLast().replicaIndex()).isOne();
     }
   }

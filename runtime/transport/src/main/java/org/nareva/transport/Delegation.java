@@ -1,5 +1,12 @@
 package org.nareva.transport;
 
+import io.grpc.stub.MetadataUtils;
+import io.grpc.Context;
+import java.util.Optional;
+import io.grpc.Metadata;
+import io.grpc.ClientInterceptor;
+
+
 /**
  * The header with which a regional replica names the child for which it calls: an adopted region at
  * the national tier, or a site whose payload it hands over. The handler authorizes the claim.

@@ -1,5 +1,8 @@
 package org.nareva.transport;
 
+import org.nareva.config.Roster;
+
+
 import io.grpc.Channel;
 import io.grpc.ClientInterceptors;
 import io.grpc.Metadata;

@@ -1,5 +1,8 @@
 package org.nareva.transport;
 
+import java.util.Set;
+
+
 import io.grpc.CallOptions;
 import io.grpc.Context;
 import io.grpc.ManagedChannel;

@@ -1,5 +1,8 @@
 package org.nareva.cli.enrolment;
 
+import com.google.common.base.Splitter;
+
+
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -114,7 +117,11 @@ final class RosterCommand {
         description = "The permanent id of a site's hospital, which no other site id may have.")
     Map<String, String> organizationsBySite = new LinkedHashMap<>();
 
-    @Option(
+    @Option(names = "--standbys", arity = "1..*", paramLabel = "REGION=STANDBY,...",
+ description = "The regions that serve REGION's sites while it is down, in order. None if empty.")
+ Map<String, String> standbysByRegion = new LinkedHashMap<>();
+
+ @Option(
         names = "--revoke",
         arity = "1..*",
         paramLabel = "ID",
@@ -165,7 +172,8 @@ final class RosterCommand {
       removedRegionIds.forEach(draft::removeRegion);
       added.forEach(draft::addMember);
       organizationsBySite.forEach(draft::setOrganization);
-      revokedIds.forEach(draft::revokeMember);
+      standbysByRegion.forEach((id, list) -> draft.setStandbys(id, Splitter.on(',').omitEmptyStrings().trimResults().splitToList(list)));
+revokedIds.forEach(draft::revokeMember);
       replaced.forEach(draft::replaceMember);
       if (settingsFile != null) {
         draft.setSettingsFile(settingsFile);

@@ -174,7 +174,7 @@ class StalledConnectionTest {
   private void receiveView() throws InterruptedException {
     try (var subscription = new RoundSubscription(site, client, () -> {})) {
       subscription.start();
-      assertThat(subscription.awaitRoundAfter(0, VIEW_TIMEOUT)).isTrue();
+      assertThat(subscription.awaitView(view -> view.getRound() > 0, VIEW_TIMEOUT).getRound()).isPositive();
     }
   }
 

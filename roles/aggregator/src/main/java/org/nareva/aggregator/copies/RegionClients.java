@@ -9,7 +9,7 @@ import org.nareva.config.NodeConfig;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Reason;
 
-/** The national tier's clients of the regions of its roster. Thread-safe. */
+/** A replica's clients of the regions of its roster. Thread-safe. */
 public final class RegionClients implements AutoCloseable {
   private final NodeConfig config;
   private final Map<String, GroupClient> clientsByRegion = new HashMap<>();

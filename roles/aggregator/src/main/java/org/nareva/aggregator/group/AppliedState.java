@@ -1,5 +1,10 @@
 package org.nareva.aggregator.group;
 
+import com.google.common.collect.Lists;
+import java.util.List;
+import org.nareva.aggregator.state.Assignments;
+
+
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.HashSet;

@@ -1,5 +1,8 @@
 package org.nareva.aggregator.group;
 
+import org.nareva.aggregator.state.Assignments;
+
+
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import java.io.IOException;

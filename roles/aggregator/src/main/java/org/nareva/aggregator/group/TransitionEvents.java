@@ -1,5 +1,9 @@
 package org.nareva.aggregator.group;
 
+import org.nareva.protocol.v1.Assignment;
+import org.nareva.aggregator.state.Assignments;
+
+
 import java.util.ArrayList;
 import java.util.List;
 import org.nareva.aggregator.AggregatorEvent;

@@ -1,5 +1,10 @@
 package org.nareva.aggregator.health;
 
+import org.nareva.aggregator.rpc.Authorizer;
+import org.nareva.aggregator.state.Assignments;
+import org.nareva.aggregator.rounds.AdoptedRegions;
+
+
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
@@ -38,21 +43,23 @@ public final class StatusHandlers {
   private final LocalReplica replica;
   private final TierRole role;
   private final ChildMonitor children;
-  private final HealthMonitor health;
+  private final AdoptedRegions adopted;
+private final HealthMonitor health;
 
   public StatusHandlers(
-      LocalReplica replica, TierRole role, ChildMonitor children, HealthMonitor health) {
+      LocalReplica replica, TierRole role, ChildMonitor children, AdoptedRegions adopted, HealthMonitor health) {
+ this.adopted = adopted;
     this.replica = replica;
     this.role = role;
     this.children = children;
     this.health = health;
   }
 
-  public void bindMethods(MethodBinder binder) {
-    binder.bindUnary(AggregatorGrpc.getGetStatusMethod(), this::getStatus);
+  public void bindMethods(MethodBinder binder, Authorizer authorizer) {
+    binder.bindUnary(AggregatorGrpc.getGetStatusMethod(), request -> getStatus(request, authorizer));
   }
 
-  private ReplicaStatus getStatus(StatusRequest request) {
+  private ReplicaStatus getStatus(StatusRequest request, Authorizer authorizer) {
     // National replicas show the status on their dashboard. A backup asks its replica's group.
     Member caller = Callers.getCaller();
     boolean isMonitor =
@@ -63,14 +70,17 @@ public final class StatusHandlers {
     if (caller.role() == Role.OPERATOR) {
       health.refreshSteps(getReportedSteps());
     }
-    if (!isMonitor) {
-      var _ = role.getChildId(caller);
-      children.recordProbe();
-    }
+    // A region's hosts look for each other's leaders.
+ if (!isMonitor && !(caller.role() == Role.REGION && replica.tier == Tier.REGIONAL)) { var _ = authorizer.requireReader(); children.recordProbe(); }
+ if (caller.role() == Role.SITE) {
+   Round round = replica.getRegionState(caller.group()).getRound();
+   return createLeaderStatus().setAssignmentRound(round.getNumber()).setAssignment(Assignments.abbreviate(round.getAssignment())).build();
+ }
     if (isMonitor && request.getIncludeDetails()) {
       StatusDetails details = DetailsReport.createDetails(replica, role, children);
       ReplicaStatus.Builder status = createStatus().toBuilder().setDetails(details);
-      if (caller.role() == Role.NATIONAL) {
+      adopted.getMonitors().forEach((id, sites) -> status.putAdoptedRegions(id, DetailsReport.createAdoptedStatus(replica.getRegionState(id), sites)));
+ if (caller.role() == Role.NATIONAL) {
         DetailsReport.trimRefusals(status, replica.tier);
       }
       return status.build();
@@ -92,6 +102,7 @@ public final class StatusHandlers {
       }
 
       status.setUnservedPaidRounds(state.getUnservedPaidRounds());
+ status.putAllStandbyIds(Assignments.getStandbyIds(round));
       status.setReady(status.getReady() && replica.recovery.hasConfirmedTerm());
       if (status.getLeader()) {
         role.addLeaderStatus(status);

@@ -26,32 +26,20 @@ public final class LeaderLoop implements AutoCloseable {
   private static final Duration STALL_THRESHOLD = Duration.ofSeconds(1);
 
   private final LocalReplica replica;
-  private final TierRole role;
-  private final RunningSum sum;
-  private final WarmUp warmUp;
-  private final ChildMonitor children;
-  private final Subscriptions subscriptions;
-  private final ActionRunner runner;
+  private final Aggregation own;
+  private final AdoptedRegions adopted;
   private final TimerExchange timers;
   private final Thread thread;
 
-  public LeaderLoop(
-      LocalReplica replica,
-      TierRole role,
-      RunningSum sum,
-      ChildMonitor children,
-      Subscriptions subscriptions) {
-    this.replica = replica;
-    this.role = role;
-    this.sum = sum;
-    warmUp = new WarmUp(replica);
-    this.children = children;
-    this.subscriptions = subscriptions;
-    timers = new TimerExchange(replica.applied, children);
+  public LeaderLoop(Aggregation own, AdoptedRegions adopted) {
+    this.own = own;
+    this.adopted = adopted;
+    replica = own.replica;
+    timers = new TimerExchange(replica.applied, own.children);
     var heartbeats = new HeartbeatExchange(replica, timers);
     replica.applied.setHeartbeatAttachment(
         heartbeats::createAttachment, heartbeats::handleAttachment);
-    runner = new ActionRunner(this::perform, replica);
+    
     thread = Thread.ofPlatform().name("leader-loop").daemon().start(this::run);
   }
 
@@ -78,23 +66,18 @@ public final class LeaderLoop implements AutoCloseable {
     long activeSinceNanos = timers.startTerm();
     long lastActiveNanos = System.nanoTime();
     if (timers.outages.followsOutage(lastActiveNanos)) {
-      role.recordOutage();
+      own.role.recordOutage();
     }
 
-    role.setLeading(true);
+    own.startTerm();
     try {
       while (replica.group.isLeader() && replica.group.getTerm() == term) {
         Signal.Subscription change = replica.applied.stateChanged.subscribe();
         var clock = new PolicyClock(System.nanoTime());
         lastActiveNanos = clock.getNowNanos();
         try {
-          AppliedState.TimedState timed = replica.applied.getCurrent();
-          Liveness liveness = children.classifyChildren(term, timed.state().getRound(), clock);
-          Set<Action> actions =
-              new HashSet<>(role.decide(timed, activeSinceNanos, liveness, clock));
-          actions.add(startTerm);
-          runner.reconcile(actions);
-          subscriptions.publishView(timed, clock);
+          own.evaluatePolicy(term, activeSinceNanos, clock, Set.of(startTerm));
+ adopted.evaluatePolicies(term, activeSinceNanos, clock);
         } catch (RuntimeException e) {
           replica.listener.accept(new AggregatorEvent.StepFailed("Decide", e));
           Thread.sleep(RETRY_DELAY);
@@ -106,32 +89,16 @@ public final class LeaderLoop implements AutoCloseable {
         if (stall.compareTo(STALL_THRESHOLD) > 0) {
           activeSinceNanos = timers.setActiveTime(0);
           if (stall.compareTo(OutageDetector.THRESHOLD) > 0) {
-            role.recordOutage();
+            own.role.recordOutage();
           }
         }
       }
     } finally {
-      runner.reconcile(Set.of());
-      role.setLeading(false);
-      subscriptions.endAll();
-      children.endTerm();
+      adopted.endTerm();
+ own.endTerm();
       timers.endTerm();
       timers.outages.recordOwnTerm(lastActiveNanos);
       replica.listener.accept(new AggregatorEvent.LeadershipChanged(false, term));
-    }
-  }
-
-  private void perform(Action action) throws IOException, InterruptedException {
-    switch (action) {
-      case Action.Propose propose -> {
-        replica.verifySpecOf(propose.command());
-        replica.commit(propose.command());
-      }
-      case Action.Accumulate accumulate -> {
-        warmUp.startOnce();
-        sum.accumulate(accumulate.round());
-      }
-      case Action.Regional _, Action.National _ -> role.perform(action);
     }
   }
 

@@ -1,5 +1,15 @@
 package org.nareva.aggregator.rounds;
 
+import org.nareva.protocol.v1.ChildReport;
+import org.nareva.aggregator.state.AssignmentPolicy;
+import java.util.LinkedHashSet;
+import org.nareva.protocol.v1.HostNotice;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.transport.Delegation;
+import java.util.concurrent.ConcurrentHashMap;
+import org.nareva.aggregator.state.Assignments;
+
+
 import io.grpc.BindableService;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -95,6 +105,10 @@ public final class NationalRole implements TierRole {
   private final HolderConnections holderConnections;
   private final Certifier certifier;
   private final RoundKeyMonitor keys;
+ private final ChildMonitor children;
+
+ /** By group id, in this term. */
+ private final Map<String, AssignmentPolicy.Availability> availabilities = new ConcurrentHashMap<>();
 
   /** Only the leader loop uses these three. */
   private boolean wasRecovering;
@@ -109,7 +123,8 @@ public final class NationalRole implements TierRole {
   /** Only the leader loop uses it, to replace {@code tally} once a decision is complete. */
   private @Nullable NationalTally nextTally;
 
-  public NationalRole(LocalReplica replica) throws IOException {
+  public NationalRole(LocalReplica replica, ChildMonitor children) throws IOException {
+ this.children = children;
     this.replica = replica;
     keyHolders = new KeyHolders(replica.config);
     watermarks = new NationalWatermarks(replica, keyHolders);
@@ -150,7 +165,7 @@ public final class NationalRole implements TierRole {
     var spends = new SpendRegistry(replica, holderConnections);
     binder.bindUnary(
         AggregatorGrpc.getGetSpendMethod(),
-        request -> spends.getSpend(authorizer.requireChildAtLeader(), request));
+        request -> spends.getSpend(authorizer.requireHostAtLeader(), request));
     binder.bindUnary(
         AggregatorGrpc.getRecordHeadersMethod(),
         batch -> spends.recordHeaders(authorizer.requireChildAtLeader(), batch));
@@ -196,8 +211,32 @@ public final class NationalRole implements TierRole {
     if (caller.role() != Role.REGION) {
       throw new RefusedException(Reason.UNAUTHORIZED, caller.id() + " is not a regional replica");
     }
-    return caller.group();
-  }
+    String regionId = Delegation.findChildId().orElse(caller.group());
+ if (!regionId.equals(caller.group()) && !replica.getRoster().isHost(caller, regionId)) {
+   throw new RefusedException(Reason.UNAUTHORIZED, caller.group() + " is no standby of the region that it names");
+ }
+ return regionId; }
+
+ @Override
+ public boolean isAssignee(String regionId, Member caller) {
+   return Assignments.getAssigneeId(regionId, Assignments.getAssignment(replica.getRound(), regionId)).equals(caller.group());
+ }
+
+ @Override
+ public void recordReport(String regionId, Member caller, ChildReport report) {
+   if (regionId.equals(caller.group())) {
+     AssignmentPolicy.Availability previous = availabilities.get(regionId);
+     AssignmentPolicy.Availability next = availabilities.compute(regionId, (_, last) -> AssignmentPolicy.recordReport(last, report, System.nanoTime()));
+     if (next != null && (previous == null || previous.sinceNanos() != next.sinceNanos() || !isAssignee(regionId, caller))) {
+       replica.applied.stateChanged.raise();
+     }
+   }
+ }
+
+ @Override
+ public HostNotice createNotice(Member caller) {
+   return HostNotice.newBuilder().addAllAdoptedRegionIds(Assignments.listAdoptedIds(replica.getRound(), caller.group())).build();
+ }
 
   @Override
   public List<Header> verifyOffer(String childId, Offer offer, RoundSpec spec) {
@@ -313,8 +352,7 @@ public final class NationalRole implements TierRole {
         new NationalPolicy.Inputs(
             roster,
             keyReport,
-            keys.reachesRegion(),
-            liveness,
+            keys.reachesRegion(), Assignments.dropStaleReports(round, liveness),
             getOpenedAtNanos(timed),
             replica.recoveryGrace.adjustPhaseStart(inPhaseSinceNanos),
             clock);
@@ -325,7 +363,17 @@ public final class NationalRole implements TierRole {
               inputs,
               replica.isStorageUnavailable || replica.work.hasOverdueOperation());
     }
-    return NationalPolicy.decide(timed.state(), inputs);
+    Set<Action> actions = new LinkedHashSet<>(NationalPolicy.decide(timed.state(), inputs));
+ List<Command> moves = AssignmentPolicy.decideMoves(round, inputs, availabilities);
+ if (!moves.isEmpty()) {
+   // No list omits a region that is about to move, and its silence counts from the move.
+   actions.removeIf(Action.Propose.class::isInstance);
+   for (Command move : moves) {
+     children.recordActivity(move.getChildId());
+     actions.add(new Action.Propose(move));
+   }
+ }
+ return actions;
   }
 
   @Override
@@ -390,7 +438,7 @@ public final class NationalRole implements TierRole {
     lastConfirmedNanos = System.nanoTime();
     tally = null;
     deliveryOutage = new DeliveryOutage();
-  }
+ availabilities.clear(); }
 
   @Override
   public void recordOutage() {

@@ -1,5 +1,8 @@
 package org.nareva.aggregator.rounds;
 
+import org.nareva.transport.Callers;
+
+
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.time.Duration;
@@ -32,6 +35,7 @@ final class ReceiptForwarder {
   private final GroupClient national;
   private final Watermarks watermarks;
   private long round;
+ private long assignmentNumber;
   private @Nullable GroupCommit<String, String> commits;
 
   ReceiptForwarder(GroupClient national, Watermarks watermarks) {
@@ -40,16 +44,14 @@ final class ReceiptForwarder {
   }
 
   /** Completes once the site may get its receipt, or else with a {@link RefusedException}. */
-  synchronized CompletableFuture<?> forwardAcceptance(long number, String siteId) {
-    if (commits == null || round != number) {
-      round = number;
-      commits = new GroupCommit<>(siteIds -> sendBatch(number, siteIds), _ -> 1, MAX_BATCH_SIZE);
+  synchronized CompletableFuture<?> forwardAcceptance(long number, long assignment, String siteId) { if (commits == null || round != number || assignmentNumber != assignment) { round = number; assignmentNumber = assignment;
+      commits = new GroupCommit<>(siteIds -> sendBatch(number, assignment, siteIds), _ -> 1, MAX_BATCH_SIZE);
     }
     return commits.submit(siteId);
   }
 
-  private List<String> sendBatch(long number, List<String> siteIds) throws InterruptedException {
-    var batch = ReceiptBatch.newBuilder().setRound(number).addAllSiteIds(siteIds);
+  private List<String> sendBatch(long number, long assignment, List<String> siteIds) throws InterruptedException {
+    var batch = ReceiptBatch.newBuilder().setRound(number).setAssignmentNumber(assignment).addAllSiteIds(siteIds);
     RegisterCall carrier =
         request ->
             national
@@ -74,9 +76,10 @@ final class ReceiptForwarder {
       throw new RefusedException(
           Reason.NOT_FOUND, "the batch names a site outside region " + regionId);
     }
-    replica.commit(Commands.forChild(batch.getRound(), regionId).setRecordReceipts(batch).build());
+    String groupId = Callers.getCaller().group();
+replica.commit(Commands.forChild(batch.getRound(), regionId).setStandbyId(groupId.equals(regionId) ? "" : groupId).setRecordReceipts(batch).build());
     return ReceiptBatchReply.newBuilder()
-        .setRegister(NationalWatermarks.readRegister(replica, regionId))
+        .setRegister(NationalWatermarks.readRegister(replica, groupId))
         .build();
   }
 }

@@ -1,5 +1,11 @@
 package org.nareva.aggregator.rounds;
 
+import org.nareva.config.Member;
+import org.nareva.protocol.v1.HostNotice;
+import org.nareva.config.Role;
+import org.nareva.aggregator.state.Assignments;
+
+
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
@@ -37,13 +43,13 @@ public final class Subscriptions {
   private static final Duration MAX_STREAM_AGE = Duration.ofHours(1);
 
   private final LocalReplica replica;
-  private final TierRole role;
+  private final RoundRole role;
   private final ChildMonitor children;
 
-  /** By member: a deposed regional leader and its successor can both have one. */
+  /** By member and child: a deposed regional leader and its successor can both have one. */
   private final Map<String, Stream> streams = new ConcurrentHashMap<>();
 
-  public Subscriptions(LocalReplica replica, TierRole role, ChildMonitor children) {
+  public Subscriptions(LocalReplica replica, RoundRole role, ChildMonitor children) {
     this.replica = replica;
     this.role = role;
     this.children = children;
@@ -55,7 +61,7 @@ public final class Subscriptions {
         ServerCalls.asyncBidiStreamingCall(
             response ->
                 openStream(
-                    authorizer.requireChildAtLeader(),
+                    authorizer.requireHostAtLeader(),
                     (ServerCallStreamObserver<RoundView>) response)));
   }
 
@@ -86,11 +92,13 @@ public final class Subscriptions {
   }
 
   private Stream openStream(String childId, ServerCallStreamObserver<RoundView> response) {
-    var stream = new Stream(Callers.getCaller().id(), childId, response);
+ // A group that hands a site's payload over must not report in its name.
+ var _ = Callers.require(caller -> replica.tier == Tier.NATIONAL || caller.role() == Role.SITE);
+    var stream = new Stream(Callers.getCaller(), childId, response);
     // With a handler, writing to a cancelled call is a no-op instead of an exception.
     response.setOnCancelHandler(() -> {});
     response.setOnReadyHandler(replica.applied.stateChanged::raise);
-    Stream previous = streams.put(stream.memberId, stream);
+    Stream previous = streams.put(stream.key, stream);
     if (previous != null) {
       previous.end(Reason.BUSY, "superseded by a newer subscription");
     }
@@ -99,7 +107,8 @@ public final class Subscriptions {
   }
 
   private final class Stream implements StreamObserver<ChildReport> {
-    final String memberId;
+    final Member member;
+ final String key;
     final String childId;
     final long openedAtNanos = System.nanoTime();
     final long rosterVersion = replica.getRoster().getVersion();
@@ -109,6 +118,8 @@ public final class Subscriptions {
     private long sentSpecRound;
 
     private long sentLostRound;
+ private long sentAssignmentNumber;
+ private HostNotice sentNotice = HostNotice.getDefaultInstance();
     private long ageRound;
     private long roundOpenedAtNanos = openedAtNanos;
     private boolean ended;
@@ -119,8 +130,9 @@ public final class Subscriptions {
     private long reportSentAtNanos;
     private long reportReceivedAtNanos;
 
-    Stream(String memberId, String childId, ServerCallStreamObserver<RoundView> response) {
-      this.memberId = memberId;
+    Stream(Member member, String childId, ServerCallStreamObserver<RoundView> response) {
+      this.member = member;
+ key = member.id() + "/" + childId;
       this.childId = childId;
       this.response = response;
     }
@@ -132,20 +144,21 @@ public final class Subscriptions {
       } else if (!replica.group.isLeader()) {
         end(Reason.NOT_LEADER, "the leadership has ended");
       } else if (!ended) {
-        children.recordReport(replica.group.getTerm(), childId, report);
+        role.recordReport(childId, member, report);
+ if (isAssignee()) { children.recordReport(replica.group.getTerm(), childId, report); }
         reportSentAtNanos = report.getSentAtNanos();
         reportReceivedAtNanos = System.nanoTime();
-        sendAcknowledgement(role.createDirective(childId, getContactAges()));
+        sendAcknowledgement(createDirective(getContactAges()));
       }
     }
 
     /** Saves a region the wait for its next heartbeat. */
     synchronized void sendChangedDirective(Map<String, Duration> contactAges) {
       RoundDirective sent = sentDirective;
-      Optional<RoundDirective> next = role.createDirective(childId, contactAges);
-      if (sent != null
-          && !ended
-          && next.isPresent()
+      Optional<RoundDirective> next = createDirective(contactAges);
+ if (sent != null && !ended && !role.createNotice(member).equals(sentNotice)) {
+   sendAcknowledgement(next);
+ } else if (sent != null && !ended && next.isPresent()
           && (next.get().getSealRule() != sent.getSealRule()
               || next.get().getRound() != sent.getRound()
               || !next.get().getDenial().equals(sent.getDenial()))) {
@@ -153,7 +166,13 @@ public final class Subscriptions {
       }
     }
 
-    /** A lease counts from the report, so that no delay on its way can extend it. */
+    private boolean isAssignee() { return role.isAssignee(childId, member); }
+
+ private Optional<RoundDirective> createDirective(Map<String, Duration> contactAges) {
+   return role.createDirective(childId, contactAges).filter(_ -> isAssignee());
+ }
+
+ /** A lease counts from the report, so that no delay on its way can extend it. */
     private void sendAcknowledgement(Optional<RoundDirective> directive) {
       if (!response.isReady()) {
         return;
@@ -172,7 +191,9 @@ public final class Subscriptions {
         view.getDirectiveBuilder()
             .setLeaseMillis(view.getDirective().getLeaseMillis() + reportAgeMillis);
       }
-      sentDirective = view.getDirective();
+      sentNotice = role.createNotice(member);
+ if (!sentNotice.equals(HostNotice.getDefaultInstance())) { view.setNotice(sentNotice); }
+ sentDirective = view.getDirective();
       response.onNext(view.build());
     }
 
@@ -197,8 +218,8 @@ public final class Subscriptions {
               && (round.getPhase() != Phase.PHASE_COLLECTING
                   || role.mayOfferSpec(round, childId, openedAtNanos));
       long lostRound = LostReceipts.getLastLostRound(timed.state());
-      boolean isSent =
-          !sendsSpec
+      long assignmentNumber = (replica.tier == Tier.NATIONAL ? Assignments.getAssignment(round, childId) : round.getAssignment()).getNumber();
+ boolean isSent = !sendsSpec && sentAssignmentNumber == assignmentNumber
               && sentLostRound == lostRound
               && sentRound == round.getNumber()
               && sentPhase == round.getPhase();
@@ -210,6 +231,7 @@ public final class Subscriptions {
       response.onNext((sendsSpec ? view : view.clearSpec()).build());
       sentRound = round.getNumber();
       sentLostRound = lostRound;
+ sentAssignmentNumber = assignmentNumber;
       sentPhase = round.getPhase();
       sentSpecRound = sendsSpec ? sentRound : sentSpecRound;
     }
@@ -222,8 +244,8 @@ public final class Subscriptions {
       if (!ended) {
         ended = true;
         response.onError(Refusals.toStatusException(new RefusedException(reason, detail)));
-        streams.remove(memberId, this);
-        if (streams.values().stream().noneMatch(other -> other.childId.equals(childId))) {
+        streams.remove(key, this);
+        if (streams.values().stream().noneMatch(other -> other.childId.equals(childId) && other.isAssignee())) {
           children.recordDisconnection(childId);
         }
       }

@@ -28,75 +28,13 @@ import org.nareva.protocol.v1.RoundDirective;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBundle;
 
-/** Everything in which the two tiers differ. The rest of the aggregator is shared. */
-public interface TierRole extends AutoCloseable {
+/** What differs between the tiers for a group as a whole, and for the rounds of its own children. */
+public interface TierRole extends RoundRole, AutoCloseable {
   VersionSource getVersionSource();
-
-  /** Binds the methods of the {@code Aggregator} service that differ between the tiers. */
-  void bindMethods(MethodBinder binder, Authorizer authorizer);
-
-  /**
-   * Returns the id of the child that {@code caller} speaks for.
-   *
-   * @throws org.nareva.protocol.RefusedException UNAUTHORIZED if it is no child of this group
-   */
-  String getChildId(Member caller);
-
-  /** Returns the offer's headers, or throws the refusal that names what is wrong with them. */
-  List<Header> verifyOffer(String childId, Offer offer, RoundSpec spec);
-
-  /** Starts recording a verified offer at the tier above. Its reservation's reply waits for it. */
-  default CompletableFuture<?> recordUpstream(Offer offer) {
-    return CompletableFuture.completedFuture(offer);
-  }
-
-  /** Returns once an accepted child may get its receipt. */
-  default void confirmAcceptance(long round, String childId) throws InterruptedException {}
-
-  /** Runs between a payload's verification and its acceptance. A refusal rejects the child. */
-  void checkShares(Offer offer, ShareBundle shares, RoundSpec spec) throws InterruptedException;
-
-  /** Reports, on the leader loop's thread, that this replica gained or lost the leadership. */
-  default void setLeading(boolean leading) {}
-
-  /** Reports, on the leader loop's thread, that the group has just had no working leader. */
-  default void recordOutage() {}
-
-  /** Returns what all children see of the round, unless the leader cannot vouch for it yet. */
-  default Optional<RoundView> createView(GroupState state) {
-    return Optional.of(Rounds.createView(state.getRound()));
-  }
-
-  /** Returns the {@link System#nanoTime} from which the national leader measures the deadline. */
-  long getOpenedAtNanos(AppliedState.TimedState timed);
-
-  /** Returns whether the child may get the spec, with keys confirmed since it subscribed. */
-  boolean mayOfferSpec(Round round, String childId, long subscribedAtNanos);
-
-  /**
-   * Returns the national tier's directive for a region, whose lease counts from now.
-   *
-   * @param contactAges the time since each child's last message
-   */
-  default Optional<RoundDirective> createDirective(
-      String childId, Map<String, Duration> contactAges) {
-    return Optional.empty();
-  }
-
-  /**
-   * Returns the actions that the leader needs now.
-   *
-   * @param activeSinceNanos since when the leader has run, with a quorum and without a stall
-   * @param clock every comparison of times must use it, since it schedules the next call
-   */
-  Set<Action> decide(
-      AppliedState.TimedState timed, long activeSinceNanos, Liveness liveness, PolicyClock clock);
 
   /** Returns the gRPC services that this tier offers besides {@code Aggregator}. */
   List<BindableService> getServices();
 
-  /** Performs an action of this tier. */
-  void perform(Action action) throws IOException, InterruptedException;
 
   /** Returns whether the national leader, or else 5 key holders, answer. Runs on followers too. */
   boolean reachesUpstream(Duration timeout) throws InterruptedException;

@@ -1,5 +1,11 @@
 package org.nareva.aggregator.rpc;
 
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+
+
 import io.grpc.BindableService;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCallHandler;
@@ -32,12 +38,16 @@ public final class MethodBinder implements BindableService {
 
   private final Map<String, ServerMethodDefinition<?, ?>> methods = new HashMap<>();
 
-  public MethodBinder() {
+  private final Set<String> boundNames = new HashSet<>();
+
+ public MethodBinder() {
     AggregatorGrpc.getServiceDescriptor().getMethods().forEach(this::bindRefusal);
+ boundNames.clear();
   }
 
   public <Q, R> void bindMethod(MethodDescriptor<Q, R> method, ServerCallHandler<Q, R> handler) {
-    methods.put(method.getFullMethodName(), ServerMethodDefinition.create(method, handler));
+    boundNames.add(method.getFullMethodName());
+methods.put(method.getFullMethodName(), ServerMethodDefinition.create(method, handler));
   }
 
   public <Q, R> void bindUnary(MethodDescriptor<Q, R> method, UnaryHandler<Q, R> handler) {
@@ -54,7 +64,20 @@ public final class MethodBinder implements BindableService {
     return definition.build();
   }
 
-  private <Q, R> void bindRefusal(MethodDescriptor<Q, R> method) {
+  /** Passes each call that {@code selector} gives another binder to that binder's handler. */
+ public void routeCalls(Supplier<Optional<MethodBinder>> selector) {
+   methods.replaceAll((_, own) -> routeMethod(own, selector));
+ }
+
+ @SuppressWarnings("unchecked") // A method's name determines its types.
+ private static <Q, R> ServerMethodDefinition<Q, R> routeMethod(ServerMethodDefinition<Q, R> own, Supplier<Optional<MethodBinder>> selector) {
+   String name = own.getMethodDescriptor().getFullMethodName();
+   return own.withServerCallHandler((call, headers) ->
+       selector.get().filter(other -> other.boundNames.contains(name)).map(other -> (ServerMethodDefinition<Q, R>) other.methods.get(name)).orElse(own)
+           .getServerCallHandler().startCall(call, headers));
+ }
+
+ private <Q, R> void bindRefusal(MethodDescriptor<Q, R> method) {
     bindMethod(
         method,
         (_, _) -> {

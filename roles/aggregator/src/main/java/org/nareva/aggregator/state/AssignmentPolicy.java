@@ -1,5 +1,24 @@
 package org.nareva.aggregator.state;
 
+import org.nareva.protocol.v1.Phase;
+import java.util.Map;
+import org.nareva.config.Roster;
+import java.util.Comparator;
+import java.util.Collections;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.Child;
+import java.util.ArrayList;
+import org.nareva.aggregator.v1.Round;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import java.time.Duration;
+import org.nareva.protocol.v1.ChildReport;
+import com.google.common.collect.Comparators;
+import java.util.Objects;
+import org.nareva.protocol.v1.RegionProgress;
+import java.util.List;
+
+
 /** Decides when the national leader moves a region. It affects progress only, never safety. */
 public final class AssignmentPolicy {
   /** Covers a regional election and the new leader's discovery of the national leader. */

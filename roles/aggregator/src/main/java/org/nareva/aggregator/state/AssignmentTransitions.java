@@ -1,5 +1,21 @@
 package org.nareva.aggregator.state;
 
+import java.util.Set;
+import org.nareva.protocol.v1.Phase;
+import com.google.common.collect.Lists;
+import org.nareva.protocol.RefusedException;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.documents.SiteHeader;
+import org.nareva.protocol.v1.Assignment;
+import org.nareva.aggregator.v1.Open;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Header;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.aggregator.v1.Reassignment;
+import org.nareva.aggregator.v1.GroupState;
+
+
 /**
  * Moves a region between groups. verification/standby.cpp checks the rules.
  *

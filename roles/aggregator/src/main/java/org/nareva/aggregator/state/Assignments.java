@@ -1,5 +1,23 @@
 package org.nareva.aggregator.state;
 
+import java.util.Set;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.ChildReport;
+import java.util.Map;
+import org.nareva.protocol.v1.Assignment;
+import org.nareva.protocol.v1.Reason;
+import java.util.List;
+import org.nareva.aggregator.v1.Child;
+import java.util.ArrayList;
+import org.nareva.aggregator.v1.Round;
+import com.google.common.collect.Maps;
+import org.nareva.aggregator.v1.RoundOrBuilder;
+import java.util.HashSet;
+import org.nareva.aggregator.v1.GroupState;
+import java.util.HashMap;
+import java.util.TreeMap;
+
+
 /** Queries on which group serves a region, and on a regional group's state for each region. */
 public final class Assignments {
   private Assignments() {}

@@ -1,5 +1,8 @@
 package org.nareva.aggregator.state;
 
+import org.nareva.aggregator.v1.Reassignment;
+
+
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;

@@ -1,5 +1,8 @@
 package org.nareva.aggregator.state;
 
+import java.util.List;
+
+
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.RangeSet;

@@ -1,5 +1,8 @@
 package org.nareva.aggregator.state;
 
+import com.google.common.collect.Maps;
+
+
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

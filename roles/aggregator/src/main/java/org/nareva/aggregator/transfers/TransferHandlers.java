@@ -6,7 +6,7 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rounds.ChildMonitor;
-import org.nareva.aggregator.rounds.TierRole;
+import org.nareva.aggregator.rounds.RoundRole;
 import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
 import org.nareva.aggregator.state.Tier;
@@ -32,7 +32,7 @@ public final class TransferHandlers {
       LocalReplica replica,
       Authorizer authorizer,
       ChildMonitor children,
-      TierRole role,
+      RoundRole role,
       Downloads downloads) {
     this.replica = replica;
     this.authorizer = authorizer;
@@ -56,7 +56,7 @@ public final class TransferHandlers {
     binder.bindMethod(
         AggregatorGrpc.getUploadTrialMethod(),
         ServerCalls.asyncClientStreamingCall(
-            response -> trials.openStream(authorizer.requireChildAtLeader(), response)));
+            response -> trials.openStream(authorizer.requireHostAtLeader(), response)));
     if (replica.tier == Tier.NATIONAL) {
       binder.bindMethod(
           marshaller.attachTo(AggregatorGrpc.getUploadCopyMethod()),
@@ -67,7 +67,7 @@ public final class TransferHandlers {
   }
 
   private StreamObserver<UploadChunk> receiveCopy(StreamObserver<Receipt> response) {
-    String regionId = Callers.require(caller -> caller.role() == Role.REGION).group();
+    String regionId = authorizer.requireChild();
     return uploads.openStream(regionId, response, /* isCopy= */ true);
   }
 

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.nareva.aggregator.group.LocalReplica;
-import org.nareva.aggregator.rounds.TierRole;
+import org.nareva.aggregator.rounds.RoundRole;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.GroupTransitions;
 import org.nareva.aggregator.state.Rounds;
@@ -45,9 +45,9 @@ final class UploadValidator {
   private final Map<String, Semaphore> childPermits = new ConcurrentHashMap<>();
 
   private final LocalReplica replica;
-  private final TierRole role;
+  private final RoundRole role;
 
-  UploadValidator(LocalReplica replica, TierRole role) {
+  UploadValidator(LocalReplica replica, RoundRole role) {
     this.replica = replica;
     this.role = role;
     verificationPermits =

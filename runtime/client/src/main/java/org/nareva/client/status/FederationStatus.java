@@ -57,11 +57,9 @@ public record FederationStatus(
     Timeline timeline,
     List<SiteStatus> sites) {
 
-  /** The round's fields are the leader's, or else those of the replica that has applied most. */
+  /** The round's fields are the leader's, or else those of the replica that has applied most. {@code standby} is the group that serves this region's sites meanwhile. */
   public record Group(
-      String id,
-      @Nullable String leader,
-      long round,
+      String id, @Nullable String leader, @Nullable String standby, long round,
       String phase,
       int connectedChildren,
       int checkedInSites,
@@ -129,7 +127,7 @@ public record FederationStatus(
     Optional<ReplicaStatus> leader = Optional.of(national).filter(ReplicaStatus::getLeader);
     Optional<ReplicaStatus> current = leader.filter(NodeStatuses::isCurrent);
     Map<String, ReplicaStatus> regions =
-        Maps.toMap(roster.getRegionIds(), id -> replies.getNewest(id));
+        Maps.toMap(roster.getRegionIds(), replies::getAssigneeStatus);
     Budget budget = roster.getSettings().budget();
     List<SiteStatus> sites =
         roster.getSites().stream()
@@ -223,7 +221,7 @@ public record FederationStatus(
     ReplicaStatus national = replies.getNewest(Roster.NATIONAL_GROUP);
     return new Group(
         id,
-        newest.getLeader() ? newest.getNodeId() : null,
+        newest.getLeader() ? newest.getNodeId() : null, replies.findStandbyId(id).orElse(null),
         newest.getView().getRound(),
         newest.getView().getPhase().name().replace("PHASE_", "").toLowerCase(Locale.ROOT),
         newest.getConnectedChildren(),

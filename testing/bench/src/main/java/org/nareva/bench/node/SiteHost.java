@@ -1,5 +1,8 @@
 package org.nareva.bench.node;
 
+import org.nareva.client.RegionClient;
+
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -47,7 +50,7 @@ final class SiteHost {
     var silencer = new SiteSilencer(runner);
     var upstream =
         new DropoutUpstream(
-            new GroupClient(config, site.formatRegionId(), List.of(observer, silencer)),
+            new RegionClient(config, List.of(observer, silencer)),
             silencer,
             round -> plan.findDropout(site, round),
             workload.rounds(),

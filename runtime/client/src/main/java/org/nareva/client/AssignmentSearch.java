@@ -1,0 +1,145 @@
+package org.nareva.client;
+
+import java.util.concurrent.ThreadLocalRandom;
+import io.grpc.ClientInterceptors;
+import java.util.List;
+import java.time.Duration;
+import org.nareva.transport.Channels;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.nareva.config.NodeConfig;
+import org.nareva.protocol.v1.ChildReport;
+import java.util.concurrent.locks.LockSupport;
+import org.nareva.protocol.v1.ReplicaStatus;
+import org.nareva.config.Roster;
+import org.nareva.protocol.v1.RoundView;
+import io.grpc.ManagedChannel;
+import org.nareva.protocol.v1.Assignment;
+import org.nareva.config.Schedule;
+import io.grpc.ClientInterceptor;
+import org.nareva.config.Member;
+import java.util.function.Supplier;
+import java.util.concurrent.ExecutionException;
+
+
+/**
+ * Asks a region's other hosts for its assignment while a site's group is silent, or has lost the
+ * national tier. It connects to one replica of each, since every site may search at once.
+ */
+final class AssignmentSearch implements AutoCloseable {
+  /** An idle site reports rarely, and then waits this long for the acknowledgement. */
+  private static final Duration ACKNOWLEDGEMENT_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** A move comes within seconds, or else only after a repair. */
+  private static final int FAST_POLL_COUNT = 30;
+
+  private static final Duration SLOW_POLL_INTERVAL = Duration.ofSeconds(3);
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(3);
+
+  private final NodeConfig config;
+  private final List<ClientInterceptor> interceptors;
+  private final Supplier<String> assigneeId;
+  private final BiConsumer<Long, Assignment> listener;
+  private final Thread thread;
+  private volatile long answeredAtNanos = System.nanoTime();
+  private volatile long reportIntervalNanos;
+  private volatile boolean isDetached;
+
+  /** {@code listener} receives each answer's round and assignment, on any thread. */
+  AssignmentSearch(NodeConfig config, List<ClientInterceptor> interceptors, Supplier<String> assigneeId, BiConsumer<Long, Assignment> listener) {
+    this.config = config;
+    this.interceptors = interceptors;
+    this.assigneeId = assigneeId;
+    this.listener = listener;
+    thread = Thread.ofVirtual().name(config.getSelf().id() + "-search").unstarted(this::run);
+    thread.start();
+  }
+
+  void recordReport(ChildReport report) { reportIntervalNanos = TimeUnit.MILLISECONDS.toNanos(report.getIntervalMillis()); }
+
+  void recordView(RoundView view) {
+    answeredAtNanos = System.nanoTime();
+    if (view.getRound() == 0) {
+      isDetached = view.getNotice().getIsDetached();
+      if (isDetached) {
+        LockSupport.unpark(thread);
+      }
+    }
+  }
+
+  @Override
+  public void close() { thread.interrupt(); }
+
+  /** Returns the time until the search is due, which is not positive while it is. */
+  private long getRemainingNanos() {
+    long timeoutNanos = Math.max(Schedule.SEARCH_DELAY.toNanos(), reportIntervalNanos + ACKNOWLEDGEMENT_TIMEOUT.toNanos());
+    return isDetached ? 0 : timeoutNanos - (System.nanoTime() - answeredAtNanos);
+  }
+
+  private void run() {
+    try {
+      while (!Thread.interrupted()) {
+        long remainingNanos = getRemainingNanos();
+        if (remainingNanos > 0) {
+          LockSupport.parkNanos(Math.min(remainingNanos, Schedule.SEARCH_DELAY.toNanos()));
+        } else {
+          searchHosts();
+        }
+      }
+    } catch (InterruptedException _) {
+      // The subscription has ended.
+    }
+  }
+
+  /** Returns once the site's group answers again, or the site has another group or roster. */
+  private void searchHosts() throws InterruptedException {
+    String silentId = assigneeId.get();
+    Roster roster = config.getRoster();
+    List<Thread> polls = roster.getHostIds(config.getSelf().group()).stream().filter(id -> !id.equals(silentId))
+        .map(id -> Thread.startVirtualThread(() -> pollGroup(roster.getReplicas(id)))).toList();
+    try {
+      while (getRemainingNanos() <= 0 && config.getRoster().getVersion() == roster.getVersion()) {
+        Thread.sleep(POLL_INTERVAL);
+        if (!assigneeId.get().equals(silentId)) {
+          answeredAtNanos = System.nanoTime();
+          isDetached = false;
+        }
+      }
+    } finally {
+      polls.forEach(Thread::interrupt);
+    }
+  }
+
+  /** Stays with one replica while it answers and knows a leader. Runs until interrupted. */
+  private void pollGroup(List<Member> replicas) {
+    int pollCount = 0;
+    for (int index = ThreadLocalRandom.current().nextInt(replicas.size()); ; index = (index + 1) % replicas.size()) {
+      Member member = replicas.get(index);
+      ManagedChannel channel = Channels.open(config, member);
+      try {
+        var replica = new Replica(member.id(), ClientInterceptors.intercept(channel, interceptors));
+        boolean isCurrent = true;
+        while (isCurrent) {
+          isCurrent = pollReplica(replica);
+          Thread.sleep(++pollCount < FAST_POLL_COUNT ? POLL_INTERVAL : SLOW_POLL_INTERVAL);
+        }
+      } catch (InterruptedException _) {
+        return;
+      } finally {
+        channel.shutdownNow();
+      }
+    }
+  }
+
+  private boolean pollReplica(Replica replica) throws InterruptedException {
+    try {
+      ReplicaStatus status = replica.requestStatus(POLL_TIMEOUT).get();
+      listener.accept(status.getAssignmentRound(), status.getAssignment());
+      return !status.getLeaderId().isEmpty();
+    } catch (ExecutionException _) {
+      return false;
+    }
+  }
+}
