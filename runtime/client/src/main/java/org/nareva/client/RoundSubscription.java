@@ -50,6 +50,7 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   private ChildReport report = ChildReport.getDefaultInstance();
   private long viewChangedAtNanos;
   private Duration lastInterval = Duration.ZERO;
+  private int minIntervalMillis;
   private volatile boolean hasNewReport;
 
   public RoundSubscription(NodeConfig config, Upstream upstream, Runnable onViewChange) {
@@ -167,7 +168,7 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     return report.toBuilder()
         .setSoftwareVersion(SoftwareVersion.CURRENT)
         .setSentAtNanos(isSite ? 0 : System.nanoTime())
-        .setIntervalMillis((int) Math.max(1, intervalMillis))
+        .setIntervalMillis((int) Math.max(1, Math.max(intervalMillis, drawMinIntervalMillis())))
         .build();
   }
 
@@ -186,6 +187,9 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     }
     updateOpeningTime(next);
     if (next.getRound() == 0) {
+      minIntervalMillis =
+          Math.clamp(
+              next.getMinIntervalMillis(), 0, (int) Schedule.IDLE_HEARTBEAT_INTERVAL.toMillis());
       RoundDirective previous = directive;
       HostNotice previousNotice = notice;
  directive = next.getDirective();
@@ -229,6 +233,10 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     if (!isUpdate || claimedNanos - openedAtNanos < 0) {
       openedAtNanos = claimedNanos;
     }
+  }
+
+  private int drawMinIntervalMillis() {
+    return ThreadLocalRandom.current().nextInt(minIntervalMillis / 2, minIntervalMillis + 1);
   }
 
   private Duration selectInterval() {

@@ -14,6 +14,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -61,6 +63,9 @@ public final class LocalReplica implements AutoCloseable {
   public interface PayloadReader<T> {
     T read(Path file) throws IOException;
   }
+
+  /** Below the timeout of a child's call. Its retry waits for the same proposal. */
+  private static final Duration BATCHED_COMMIT_TIMEOUT = Duration.ofSeconds(10);
 
   /** The instance for the group's own children. Only it has current values of the mutable fields. */
  public final LocalReplica home;
@@ -241,18 +246,24 @@ public AppliedState.TimedState getTimedState() {
   }
 
   /**
-   * Commits {@code command} once a majority has fsynced {@code payloads}.
+   * Commits {@code unrouted} for this region, once a majority has fsynced {@code payloads}.
    *
    * @throws RefusedException with the state machine's refusal, or with a retryable reason if the
    *     outcome is unknown
    */
-  public void commit(Command command, List<BlobId> payloads) throws InterruptedException {
-    Command stamped = command.toBuilder().setAdoptedRegionId(adoptedRegionId).setProposedAtMillis(System.currentTimeMillis()).build();
-    byte[] result =
-        awaitResult(
-            command.hasRecordHeaders() || !command.getChildId().isEmpty()
-                ? batcher.propose(stamped, payloads)
-                : group.propose(stamped.toByteArray(), payloads));
+  public void commit(Command unrouted, List<BlobId> payloads) throws InterruptedException {
+ Command command = unrouted.toBuilder().setAdoptedRegionId(adoptedRegionId).build();
+    byte[] result;
+    if (command.hasRecordHeaders() || !command.getChildId().isEmpty()) {
+      result =
+          awaitResult(
+              batcher
+                  .propose(command, payloads)
+                  .orTimeout(BATCHED_COMMIT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS));
+    } else {
+      Command stamped = command.toBuilder().setProposedAtMillis(System.currentTimeMillis()).build();
+      result = awaitResult(group.propose(stamped.toByteArray(), payloads));
+    }
     if (result.length > 0) {
       throw new RefusedException(
           Rounds.parseCommitted(Refusal.parser(), ByteString.copyFrom(result)));
@@ -282,6 +293,7 @@ public AppliedState.TimedState getTimedState() {
     return switch (failure) {
       case RefusedException refusal -> refusal;
       case NotLeaderException e -> new RefusedException(Reason.NOT_LEADER, "" + e.getMessage());
+      case TimeoutException _ -> new RefusedException(Reason.BUSY, "the commit is still pending");
       default -> new RefusedException(Reason.STORAGE_FAILURE, failure.toString());
     };
   }
