@@ -103,7 +103,7 @@ public final class GroupClient implements Upstream {
       throw new IllegalArgumentException("the roster has no replica in group " + groupId);
     }
     boolean usesRelays =
-        Forwarding.isPermitted(
+        Forwarding.isPermitted(config.getRoster(), 
             config.getSelf(), config.getRoster().getReplicas(groupId).getFirst());
     tracker = new LeaderTracker(replicas, usesRelays, rosters::observeStatus);
   }
@@ -403,7 +403,9 @@ public final class GroupClient implements Upstream {
     return statuses;
   }
 
-  /** Returns whether a roster has moved the caller, or has removed or recreated the group. */
+  public String getGroupId() { return groupId; }
+
+/** Returns whether a roster has moved the caller, or has removed or recreated the group. */
   public boolean isObsolete() {
     return !config.getSelf().group().equals(selfGroupId)
         || !config.getRoster().getReplicas(groupId).stream()

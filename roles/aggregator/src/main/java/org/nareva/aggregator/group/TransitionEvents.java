@@ -1,5 +1,9 @@
 package org.nareva.aggregator.group;
 
+import org.nareva.protocol.v1.Assignment;
+import org.nareva.aggregator.state.Assignments;
+
+
 import java.util.ArrayList;
 import java.util.List;
 import org.nareva.aggregator.AggregatorEvent;
@@ -53,7 +57,12 @@ final class TransitionEvents {
                       number,
                       Rounds.getAcceptedChildren(round).size(),
                       Rounds.countAcceptedSites(round)));
-      case CONFIRM_DELIVERY -> events.add(new AggregatorEvent.SummaryDelivered(number));
+      case MOVE_TO -> {
+ String regionId = command.getChildId();
+ Assignment assignment = Assignments.getAssignment(round, regionId);
+ events.add(new AggregatorEvent.RegionMoved(number, regionId, Assignments.getAssigneeId(regionId, assignment), assignment.getNumber()));
+}
+case CONFIRM_DELIVERY -> events.add(new AggregatorEvent.SummaryDelivered(number));
       case SAVE -> {
         Version version = Rounds.getLatestVersion(after);
         events.add(
