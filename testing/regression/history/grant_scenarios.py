@@ -34,13 +34,13 @@ def list_outages(cluster):
         return faults.apply_partition(cluster, "drop", matches, nodes=[], shape="grants")
 
     return {
-        "most regions killed": (kill_nodes(groups["a"] + groups["b"]), ""),
+        "every region killed": (kill_nodes(groups["a"] + groups["b"] + groups["c"]), ""),
         "national majority paused": (pause_nodes(groups["national"][:2]), ""),
         "3 key holders paused": (pause_nodes(cluster.key_holders[:3]), ""),
         "region left with 7": (pause_nodes([cluster.nodes["a-sites-1"], cluster.nodes["a-sites-2"]]), "a-"),
-        "region cut from the national tier": (
-            drop_connections(lambda client, server: client.startswith("b-") and server.startswith("national")),
-            "b-",
+        "every region cut from the national tier": (
+            drop_connections(lambda client, server: "-replica-" in client and server.startswith("national")),
+            "",
         ),
         "3 key holders killed": (kill_nodes(cluster.key_holders[4:]), ""),
     }

@@ -21,6 +21,7 @@ import grant_scenarios  # noqa: F401  (registers its scenario)
 import quorum_scenarios  # noqa: F401  (registers its scenarios)
 import roster_scenarios  # noqa: F401  (registers its scenarios)
 import scenarios
+import standby_scenarios  # noqa: F401  (registers its scenarios)
 from cluster import Cluster, enter_network_namespace
 from observe import Observer
 

@@ -105,9 +105,9 @@ def wait_for_progress(cluster, label, site_count=None, round_count=1, timeout=ST
     return complete is not None
 
 
-def start_faults(cluster, rng, count, weights=faults.FAULT_WEIGHTS):
+def start_faults(cluster, rng, count, weights=faults.FAULT_WEIGHTS, max_delay_s=3):
     def run_fault(fault_rng):
-        time.sleep(fault_rng.uniform(0, 3))
+        time.sleep(fault_rng.uniform(0, max_delay_s))
         fault_rng.choices(list(weights), list(weights.values()))[0](cluster, fault_rng)
 
     return [start_thread(cluster, run_fault, random.Random(rng.random())) for _ in range(count)]
@@ -254,7 +254,7 @@ def run_degraded(cluster, rng, end):
             faults.stop_nodes(targets)
             for _ in range(4):
                 join_threads(start_faults(cluster, rng, rng.randint(1, 3), weights))
-                if not wait_for_progress(cluster, "degraded", len(cluster.sites) - 10 * bool(region), 2):
+                if not wait_for_progress(cluster, "degraded", round_count=2):
                     break
             faults.start_nodes(targets)
         if not wait_for_progress(cluster, "healed", round_count=2):

@@ -26,12 +26,20 @@ enum Mutation {
   FAILOVER_DROPS_ACCEPTANCE(Rule.P6_RECEIPT),
   FAILOVER_DROPS_VERSION(Rule.MONOTONIC_VERSIONS),
   IGNORE_LEASE(Rule.P9_FRESH_GRANT),
+  MOVE_DROPS_RECEIPTS(Rule.P6_RECEIPT),
+  MOVE_DROPS_LIST(Rule.P3_ONE_SUMMARY),
+  DELETE_PAYLOAD_AT_RECEIPT(Rule.P6_STANDBY),
+  NEVER_MOVE(Rule.P6_STANDBY),
   NEVER_SEAL(Rule.PROGRESS);
 
   final Rule expectedRule;
 
   Mutation(Rule expectedRule) {
     this.expectedRule = expectedRule;
+  }
+
+  boolean needsStandbys() {
+    return this == MOVE_DROPS_RECEIPTS || this == MOVE_DROPS_LIST || expectedRule == Rule.P6_STANDBY;
   }
 
   /** Returns {@link GroupTransitions#apply}, altered by {@code mutation} unless that is null. */
@@ -46,8 +54,18 @@ enum Mutation {
           .putAllHighestHeaders(next.getHighestHeadersMap())
           .build();
     }
-    if (mutation == NEVER_SEAL && command.hasSeal()) {
+    if ((mutation == NEVER_SEAL && command.hasSeal())
+        || (mutation == NEVER_MOVE && command.hasMoveTo())) {
       return state;
+    }
+    if ((mutation == MOVE_DROPS_RECEIPTS || mutation == MOVE_DROPS_LIST) && command.hasMoveTo()) {
+      GroupState.Builder altered = state.toBuilder();
+      for (Child.Builder region : altered.getRoundBuilder().getChildrenBuilderList()) {
+        if (region.getId().equals(command.getChildId()) && !region.getAccepted()) {
+          var _ = mutation == MOVE_DROPS_LIST ? region.clearOffer() : region.clearReceiptSiteIds();
+        }
+      }
+      return GroupTransitions.apply(tier, altered.build(), command);
     }
     GroupState next = GroupTransitions.apply(tier, state, command);
     Round.Builder mutated = next.getRound().toBuilder();

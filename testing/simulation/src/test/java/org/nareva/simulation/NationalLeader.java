@@ -1,5 +1,10 @@
 package org.nareva.simulation;
 
+import org.nareva.aggregator.state.Assignments;
+import org.nareva.aggregator.state.AssignmentPolicy;
+import java.util.LinkedHashSet;
+import org.nareva.protocol.v1.HostNotice;
+import org.nareva.protocol.v1.Assignment;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -51,6 +56,7 @@ import org.nareva.protocol.v1.Version;
 final class NationalLeader extends Leader {
   private static final int KEY_REFRESH_MILLIS = 500;
 
+  private final Map<String, AssignmentPolicy.Availability> availabilities = new TreeMap<>();
   private @Nullable NationalTally tally;
   private long keyRound;
   private PaidRounds.@Nullable KeyReport keyReport;
@@ -80,14 +86,45 @@ final class NationalLeader extends Leader {
             world.roster,
             keyRound == NationalPolicy.getKeyRound(state) ? keyReport : null,
             /* reachesRegion= */ true,
-            liveness,
+            Assignments.dropStaleReports(state.getRound(), liveness),
             TimeUnit.MILLISECONDS.toNanos(openedAtMillis),
             TimeUnit.MILLISECONDS.toNanos(phaseStartedAtMillis),
             clock);
     if (!StoragePolicy.isBeforeSpec(state.getRound())) {
       tally = new NationalTally(state, inputs, /* hasBlockedDisk= */ false);
     }
-    return NationalPolicy.decide(state, inputs);
+    Set<Action> actions = new LinkedHashSet<>(NationalPolicy.decide(state, inputs));
+    List<Command> moves = AssignmentPolicy.decideMoves(state.getRound(), inputs, availabilities);
+    if (!moves.isEmpty()) {
+      actions.removeIf(Action.Propose.class::isInstance);
+      for (Command move : moves) {
+        recordActivity(move.getChildId());
+        actions.add(new Action.Propose(move));
+      }
+    }
+    return actions;
+  }
+
+  /** Only a region's assignee counts as its voice, and gets its directive. */
+  CompletableFuture<RoundView> handleGroupReport(String regionId, String groupId, ChildReport report) {
+    Assignment assignment = Assignments.getAssignment(state.getRound(), regionId);
+    boolean isAssignee = Assignments.getAssigneeId(regionId, assignment).equals(groupId);
+    if (regionId.equals(groupId) && world.federation.hasStandbys) {
+      AssignmentPolicy.Availability previous = availabilities.get(groupId);
+      AssignmentPolicy.Availability next = AssignmentPolicy.recordReport(previous, report, getNowNanos());
+      availabilities.put(groupId, next);
+      if (previous == null || previous.sinceNanos() != next.sinceNanos() || !isAssignee) {
+        raiseSignal();
+      }
+    }
+    HostNotice notice =
+        HostNotice.newBuilder()
+            .addAllAdoptedRegionIds(Assignments.listAdoptedIds(state.getRound(), groupId))
+            .build();
+    return (isAssignee
+            ? handleReport(regionId, report)
+            : CompletableFuture.completedFuture(createView(regionId)))
+        .thenApply(view -> view.toBuilder().setNotice(notice).build());
   }
 
   @Override

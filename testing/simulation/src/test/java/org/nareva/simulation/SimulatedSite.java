@@ -1,5 +1,9 @@
 package org.nareva.simulation;
 
+import org.nareva.aggregator.state.Assignments;
+import java.util.Map;
+import org.nareva.protocol.v1.Assignment;
+import org.nareva.config.Schedule;
 import com.google.common.base.Preconditions;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -42,6 +46,7 @@ import org.nareva.site.ledger.LedgerState;
  */
 final class SimulatedSite {
   private static final int HEARTBEAT_INTERVAL_MILLIS = 400;
+  private static final int SEARCH_INTERVAL_MILLIS = 500;
 
   /** The data directory: ledger rows in order of insertion, and the outbox. */
   private record Disk(List<LedgerEntry> entries, @Nullable Payload payload) {}
@@ -50,7 +55,6 @@ final class SimulatedSite {
   private final Scheduler scheduler;
   private final Member member;
   private final String id;
-  private final Group region;
   private final SiteStateMachine machine;
 
   /** Every content that the disk has had, for rollbacks. The last is the current one. */
@@ -63,11 +67,16 @@ final class SimulatedSite {
   private ChildReport outcome;
   private RoundProgress progress;
   private int drawCount;
+  private long payloadRound;
+  private Task search;
+  private long assignmentRound;
+  private Assignment assignment;
+  private long answeredAtMillis;
+  private boolean isDetached;
 
-  SimulatedSite(World world, Member member, Group region) {
+  SimulatedSite(World world, Member member) {
     this.world = world;
     this.member = member;
-    this.region = region;
     scheduler = world.scheduler;
     id = member.id();
     Federation federation = world.federation;
@@ -81,6 +90,10 @@ final class SimulatedSite {
   void start() {
     heartbeat = new Task(scheduler);
     worker = new Task(scheduler);
+    search = new Task(scheduler);
+    assignmentRound = 0;
+    assignment = Assignment.getDefaultInstance();
+    answeredAtMillis = scheduler.getNowMillis();
     view = RoundView.getDefaultInstance();
     outcome = ChildReport.getDefaultInstance();
     ledger = LedgerState.EMPTY;
@@ -89,6 +102,42 @@ final class SimulatedSite {
       ledger = new LedgerState(ledger.totalSpent(), null, 0, null, 0);
     }
     sendHeartbeats();
+    if (world.federation.hasStandbys) {
+      searchAssignment();
+    }
+  }
+
+  private Group getAssignee() {
+    return world.regions.get(Assignments.getAssigneeId(member.group(), assignment));
+  }
+
+  private RegionalLeader discoverLeader() {
+    return getAssignee().discoverLeader(member.group());
+  }
+
+  /** Asks the other hosts while the assignee is silent, or has lost the national tier. */
+  private void searchAssignment() {
+    boolean isSilent = scheduler.getNowMillis() - answeredAtMillis >= Schedule.SEARCH_DELAY.toMillis();
+    for (Group host : world.listHosts(member.group())) {
+      if ((isSilent || isDetached) && !host.equals(getAssignee())) {
+        search.runOperation(
+            () ->
+                search.callOnce(
+                    id + " GetStatus",
+                    () -> CompletableFuture.completedFuture(((RegionalLeader) host.discoverLeader()).getRound(member.group()))),
+            round -> followAssignment(round.getNumber(), round.getAssignment()),
+            _ -> {});
+      }
+    }
+    search.runAfter(SEARCH_INTERVAL_MILLIS, this::searchAssignment);
+  }
+
+  private void followAssignment(long round, Assignment next) {
+    if (round > assignmentRound
+        || (round == assignmentRound && next.getNumber() > assignment.getNumber())) {
+      assignmentRound = round;
+      assignment = next;
+    }
   }
 
   private void sendHeartbeats() {
@@ -99,10 +148,20 @@ final class SimulatedSite {
             .build();
     heartbeat.runOperation(
         () ->
-            heartbeat.callWithRetry(
-                id + " Report", () -> region.discoverLeader().handleReport(id, report)),
-        answer -> {
-          if (RoundSubscription.isLater(answer, view)) {
+            heartbeat.retryOperation(
+                () -> {
+                  Group host = getAssignee();
+                  return heartbeat
+                      .callOnce(id + " Report", () -> host.discoverLeader(member.group()).handleReport(id, report))
+                      .thenApply(answer -> Map.entry(host.id, answer));
+                }),
+        reply -> {
+          RoundView answer = reply.getValue();
+          answeredAtMillis = scheduler.getNowMillis();
+          isDetached = answer.getNotice().getIsDetached();
+          followAssignment(answer.getRound(), answer.getAssignment());
+          if (Assignments.getAssigneeId(member.group(), answer.getAssignment()).equals(reply.getKey())
+              && RoundSubscription.isLater(answer, view)) {
             adoptView(world.adversary.rewriteView(member, answer));
           }
           heartbeat.runAfter(
@@ -113,6 +172,9 @@ final class SimulatedSite {
 
   private void adoptView(RoundView later) {
     boolean newRound = later.getRound() > view.getRound();
+    boolean restartsRound =
+        later.getAssignment().getNumber() != view.getAssignment().getNumber()
+            && !(outcome.hasRefusal() && outcome.getFinishedRound() == later.getRound());
     view =
         scheduler.injectFault(Fault.HIDE_HIGHEST_HEADER, id)
             ? later.toBuilder().clearHighestHeader().build()
@@ -121,7 +183,8 @@ final class SimulatedSite {
     if (scheduler.mutation == Mutation.SKIP_ADOPTION) {
       view = view.toBuilder().clearHighestHeader().build();
     }
-    if (newRound) {
+    deletePayload(SiteStateMachine.getLastSettledRound(view));
+    if (newRound || restartsRound) {
       worker.cancel();
       worker = new Task(scheduler);
       progress = RoundProgress.start(view.getRound());
@@ -129,6 +192,12 @@ final class SimulatedSite {
     } else if (SiteStateMachine.isClosed(view.getRound(), view)) {
       // The grace period for a receipt that is in transit.
       scheduler.scheduleEvent(1000, worker::cancel);
+    }
+  }
+
+  private void deletePayload(long settledRound) {
+    if (getDisk().payload() != null && payloadRound <= settledRound) {
+      diskHistory.add(new Disk(getDisk().entries(), null));
     }
   }
 
@@ -177,11 +246,10 @@ final class SimulatedSite {
     worker.runOperation(
         () ->
             worker.callWithRetry(
-                id + " RequestGrant",
-                () -> ((RegionalLeader) region.discoverLeader()).handleGrantRequest(id, request)),
+                id + " RequestGrant", () -> discoverLeader().handleGrantRequest(id, request)),
         expiryNanos -> {
           if (TimeUnit.MILLISECONDS.toNanos(scheduler.getNowMillis()) < expiryNanos) {
-            world.oracle.checkPayment(region.id, round);
+            world.oracle.checkPayment(getAssignee().id, member.group(), round);
             recordRelease(draw);
           } else {
             scheduler.incrementCounter("grant expired");
@@ -224,6 +292,7 @@ final class SimulatedSite {
     Signed signed = SiteHeader.sign(world.federation.identities.get(id), header);
     world.oracle.checkDraw(signed, spec.getMessage(), release, masked, getDurableHeaders());
     diskHistory.add(new Disk(getDisk().entries(), payload));
+    payloadRound = spec.getRound();
     if (injectCrash("between the payload and the ledger")) {
       return;
     }
@@ -241,13 +310,16 @@ final class SimulatedSite {
       return;
     }
     worker.runOperation(
-        () -> Leader.deliverOffer(worker, region, id, offer, () -> sendPayload(offer)),
+        () -> Leader.deliverOffer(worker, this::discoverLeader, id, offer, () -> sendPayload(offer)),
         _ -> {
-          world.oracle.recordReceipt(region.id, entry.signedHeader());
+          world.oracle.recordReceipt(member.group(), entry.signedHeader());
+          if (scheduler.mutation == Mutation.DELETE_PAYLOAD_AT_RECEIPT) {
+            deletePayload(offer.getRound());
+          }
           if (!injectCrash("before the receipt is recorded")) {
             Receipt receipt = Receipt.newBuilder().setRound(offer.getRound()).build();
             insertEntry(new LedgerEntry(entry.origin(), entry.signedHeader(), "", receipt));
-            scheduleAction();
+            continueWith(progress.withDelivery());
           }
         },
         this::declineRound);
@@ -290,6 +362,7 @@ final class SimulatedSite {
       return false;
     }
     heartbeat.cancel();
+    search.cancel();
     worker.cancel();
     world.oracle.recordHighestHeader(id, Signed.getDefaultInstance());
     if (scheduler.injectFault(Fault.WIPE_LEDGER, id)) {

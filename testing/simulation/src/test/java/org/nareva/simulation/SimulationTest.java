@@ -65,6 +65,9 @@ class SimulationTest {
           .contains(
               "commit of a deposed leader",
               "header adopted",
+              "region moved with receipts",
+              "region moved with a final list",
+              "region moved home",
               "holder refused: CONFLICTING_MANIFEST",
               "holder refused: UNKNOWN_ROUND_KEY",
               "site declined: BUDGET_EXHAUSTED",
@@ -89,6 +92,7 @@ class SimulationTest {
   void oracleDetectsMutation(Mutation mutation) {
     Optional<Outcome> detection =
         LongStream.range(0, MAX_SEEDS_PER_MUTATION)
+            .filter(seed -> !mutation.needsStandbys() || seed % federations.size() == 2)
             .mapToObj(seed -> runSchedule(federations, seed, mutation, null))
             .filter(
                 outcome ->
@@ -118,7 +122,8 @@ class SimulationTest {
   private static List<Federation> createFederations(Path directory) {
     return List.of(
         new Federation(directory.resolve("one-region"), List.of(10)),
-        new Federation(directory.resolve("two-regions"), List.of(10, 8)));
+        new Federation(directory.resolve("two-regions"), List.of(10, 8)),
+        new Federation(directory.resolve("standbys"), List.of(10, 9, 8), /* hasStandbys= */ true));
   }
 
   private static Outcome runSchedule(
@@ -126,8 +131,9 @@ class SimulationTest {
       long seed,
       @Nullable Mutation mutation,
       @Nullable List<String> trace) {
-    Scheduler scheduler = new Scheduler(seed, mutation, trace);
-    new World(scheduler, candidates.get(Math.floorMod(seed, candidates.size()))).runSchedule();
+    Federation federation = candidates.get(Math.floorMod(seed, candidates.size()));
+    Scheduler scheduler = new Scheduler(seed, federation.hasStandbys, mutation, trace);
+    new World(scheduler, federation).runSchedule();
     return new Outcome(seed, scheduler.getViolation(), scheduler.counters);
   }
 

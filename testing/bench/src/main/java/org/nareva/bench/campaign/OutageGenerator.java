@@ -8,7 +8,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Derives a workload with one outage of several nodes from a seed. The outage starts in round 2,
- * and a correct system saves the last round with every region that has not been left down.
+ * and a correct system saves the last round with every site.
  */
 final class OutageGenerator {
   private static final int OUTAGE_ROUND = 2;
@@ -18,7 +18,6 @@ final class OutageGenerator {
   private final ObjectNode root = JsonMapper.shared().createObjectNode();
   private final int regionCount;
   private final int region;
-  private boolean isRegionLeftDown;
 
   private OutageGenerator(long seed) {
     sampler = new Sampler(seed);
@@ -48,13 +47,6 @@ final class OutageGenerator {
       case 5 -> addRegionLoss();
       case 6 -> addMajorityRestart();
       default -> addSiteOutage();
-    }
-    if (isRegionLeftDown) {
-      root.putObject("expect")
-          .putArray("refused_regions")
-          .addArray()
-          .add(root.get("rounds").asInt())
-          .add(region);
     }
     return root;
   }
@@ -133,8 +125,9 @@ final class OutageGenerator {
     }
   }
 
-  /** One or two regions die or are cut off at any step. Each returns, or flaps and then returns. */
+  /** One or two regions die or are cut off at any step. Each stays down, returns or flaps. */
   private void addRegionLoss() {
+    root.putObject("expect").put("min_included_fraction", 1.0);
     for (int offset = sampler.drawInt(0, 1); offset >= 0; offset--) {
       String action = sampler.drawElement(List.of("kill", "pause", "isolate", "partition"));
       ObjectNode fault =
@@ -143,9 +136,9 @@ final class OutageGenerator {
       if (action.equals("partition")) {
         fault.putArray("from").add("national:all");
       }
-      if (sampler.drawBoolean(0.5)) {
+      if (sampler.drawBoolean(0.3)) {
         fault.put("duration_s", sampler.drawDouble(0, 25));
-      } else {
+      } else if (sampler.drawBoolean(0.5)) {
         root.put("rounds", 7);
         fault.put("duration_s", sampler.drawDouble(3, 9));
         fault.putObject("repeat").put("count", 3).put("interval_s", sampler.drawDouble(0, 6));
@@ -179,7 +172,6 @@ final class OutageGenerator {
   }
 
   private void leaveRegionDown(ObjectNode when) {
-    isRegionLeftDown = true;
     addFault("kill", formatRegion(region, "all"), when);
   }
 

@@ -42,25 +42,12 @@ record Outcome(Path directory, JsonNode workload, JsonNode report) {
     JsonNode lastRound = report.get("rounds").path(workload.get("rounds").asInt() - 1);
     if (!lastRound.path("outcome").asString("").equals("saved")) {
       failures.add("the last round was not saved");
-    } else if (lastRound.get("included").asInt() != countExpectedSites(lastRound)) {
+    } else if (lastRound.get("included").asInt() != lastRound.get("eligible").asInt()) {
       failures.add(
           "the last round included %s of %s eligible sites"
               .formatted(lastRound.get("included"), lastRound.get("eligible")));
     }
     return failures;
-  }
-
-  /** The sites of a region that the workload leaves down are eligible, but cannot be included. */
-  private int countExpectedSites(JsonNode lastRound) {
-    int expectedCount = lastRound.get("eligible").asInt();
-    int siteCount = workload.path("regions").valueStream().mapToInt(JsonNode::asInt).sum();
-    for (JsonNode refused : workload.at("/expect/refused_regions")) {
-      if (refused.get(0).equals(workload.get("rounds"))) {
-        siteCount -= workload.get("regions").get(refused.get(1).asInt()).asInt();
-        expectedCount = Math.min(expectedCount, siteCount);
-      }
-    }
-    return expectedCount;
   }
 
   boolean hasPassed() {

@@ -1,5 +1,8 @@
 package org.nareva.bench.checker;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import org.nareva.bench.history.HistoryEvent.RegionMoved;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,18 +28,23 @@ record FailoverCheck(HistoryIndex history, Findings findings) {
     history.getContributions().forEach(this::checkResumption);
   }
 
+  /** Leaves out one retry for each move of the region, since another group lacks the prefix. */
   static long computeMaxResentBytes(Contribution contribution) {
-    long maxResentBytes = 0;
+    List<Long> resentSizes = new ArrayList<>();
     long endOffset = 0;
     for (SiteObservation event : contribution.getEvents()) {
       if (event instanceof UploadInterrupted interruption) {
         endOffset = interruption.endOffset();
       } else if (event instanceof UploadStarted upload) {
-        maxResentBytes = Math.max(maxResentBytes, endOffset - upload.offset());
+        resentSizes.add(Math.max(0, endOffset - upload.offset()));
         endOffset = 0;
       }
     }
-    return maxResentBytes;
+    return resentSizes.stream()
+        .sorted(Comparator.reverseOrder())
+        .skip(contribution.getEvents(RegionMoved.class).size())
+        .findFirst()
+        .orElse(0L);
   }
 
   private void checkReceipts() {

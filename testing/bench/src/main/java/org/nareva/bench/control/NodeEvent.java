@@ -28,6 +28,8 @@ public record NodeEvent(
     ACCEPTED,
     /** The value is the number of children listed. */
     SEALED,
+    /** The national tier assigned a region to another group, as {@code detail} describes. */
+    MOVED,
     UNMASKING,
     /** The value is the version. */
     SAVED,

@@ -82,7 +82,7 @@ public final class FaultInjector implements AutoCloseable {
     switch (event.kind()) {
       case LEADERSHIP_GAINED, LEADERSHIP_LOST -> resolver.recordLeadership(event);
       case COMMITTED -> faults.forEach(fault -> fault.recordCommit(event, System.nanoTime()));
-      case SPEC_COMMITTED, JOINED, DOWNLOADED, DELIVERED -> {}
+      case SPEC_COMMITTED, MOVED, JOINED, DOWNLOADED, DELIVERED -> {}
       default -> enqueueTrigger(event, release);
     }
   }

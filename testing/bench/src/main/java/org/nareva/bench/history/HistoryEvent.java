@@ -131,6 +131,9 @@ public sealed interface HistoryEvent {
   /** An Upload call ended without a receipt, having sent the bytes up to {@code endOffset}. */
   record UploadInterrupted(String site, long round, long endOffset) implements SiteObservation {}
 
+  /** The site learned of a new assignment of its region. */
+  record RegionMoved(String site, long round, long assignment) implements SiteObservation {}
+
   /** {@code round} is the round that the receipt names. */
   record ReceiptReceived(String site, long round, String payloadHash) implements SiteObservation {}
 

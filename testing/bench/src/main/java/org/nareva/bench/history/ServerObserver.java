@@ -1,5 +1,6 @@
 package org.nareva.bench.history;
 
+import org.nareva.transport.Delegation;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
@@ -94,7 +95,7 @@ public final class ServerObserver implements ServerInterceptor {
 
   private static String getChildId() {
     Member caller = Callers.getCaller();
-    return caller.role() == Role.REGION ? caller.group() : caller.id();
+    return Delegation.findChildId().orElse(caller.role() == Role.REGION ? caller.group() : caller.id());
   }
 
   private void recordApprovalRequest(ApproveRequest request) throws IOException {

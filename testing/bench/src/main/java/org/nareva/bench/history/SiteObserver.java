@@ -1,5 +1,6 @@
 package org.nareva.bench.history;
 
+import org.nareva.bench.history.HistoryEvent.RegionMoved;
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -61,6 +62,7 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   private final String site;
   private final LedgerReader ledger;
   private ByteString lastSpec = ByteString.EMPTY;
+  private long assignment;
   private long grantedRound;
   private final NavigableSet<Long> grantRequestMillis = new TreeSet<>();
   private boolean hasPassedTrial;
@@ -204,6 +206,10 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   private synchronized void recordResponse(ObservedCall<?, ?> call, Object response)
       throws IOException {
     if (response instanceof RoundView view) {
+      if (view.getAssignment().getNumber() > assignment) {
+        assignment = view.getAssignment().getNumber();
+        recorder.append(new RegionMoved(site, view.getRound(), assignment));
+      }
       if (!view.getSpec().isEmpty() && !view.getSpec().equals(lastSpec)) {
         lastSpec = view.getSpec();
         recorder.appendOnce(new SpecReceived(Documents.parseSpec(lastSpec)));

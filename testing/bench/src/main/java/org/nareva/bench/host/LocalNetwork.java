@@ -149,10 +149,7 @@ final class LocalNetwork implements Network {
 
   /** Returns the replicas of a region's own group and of its standbys. */
   private static List<Member> listServingReplicas(Roster roster, String regionId) {
-    List<String> regionIds = List.copyOf(roster.getRegionIds());
-    return IntStream.range(0, Math.min(3, regionIds.size()))
-        .mapToObj(
-            offset -> regionIds.get((regionIds.indexOf(regionId) + offset) % regionIds.size()))
+    return roster.getHostIds(regionId).stream()
         .flatMap(groupId -> roster.getReplicas(groupId).stream())
         .toList();
   }

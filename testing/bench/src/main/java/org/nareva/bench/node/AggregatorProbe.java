@@ -27,16 +27,25 @@ import org.nareva.transport.ServerLimits;
  */
 final class AggregatorProbe implements Consumer<AggregatorEvent>, ServerInterceptor {
   private final RunnerConnection runner;
-  private final Member self;
+  private final String nodeId;
+  private final String groupId;
+  private final Workload workload;
   private final Set<Long> uploadTriggerRounds;
 
   AggregatorProbe(RunnerConnection runner, Member self, Workload workload) {
+    this(runner, self.id(), self.group(), workload);
+  }
+
+  /** A standby reports the events of an adopted region under that region's {@code groupId}. */
+  private AggregatorProbe(RunnerConnection runner, String nodeId, String groupId, Workload workload) {
     this.runner = runner;
-    this.self = self;
+    this.nodeId = nodeId;
+    this.groupId = groupId;
+    this.workload = workload;
     this.uploadTriggerRounds =
         workload.faults().stream()
             .filter(fault -> fault.trigger() instanceof Fault.Uploading)
-            .filter(fault -> fault.getTriggerGroupId().equals(self.group()))
+            .filter(fault -> fault.getTriggerGroupId().equals(groupId))
             .map(fault -> (long) fault.round())
             .collect(Collectors.toUnmodifiableSet());
   }
@@ -58,6 +67,15 @@ final class AggregatorProbe implements Consumer<AggregatorEvent>, ServerIntercep
           runner.report(createEvent(Kind.SPEC_COMMITTED, spec.round(), 0, ""));
       case AggregatorEvent.UploadProgressed upload when isHoldPoint(upload) ->
           reportTrigger(Kind.UPLOADING, upload.round(), 0, upload.childId());
+      case AggregatorEvent.RegionMoved move ->
+          runner.report(
+              createEvent(Kind.MOVED, move.round(), 0, move.regionId() + " moved to " + move.groupId()));
+      case AggregatorEvent.Adopted(String regionId, AggregatorEvent adopted)
+          when adopted instanceof AggregatorEvent.ChildAccepted
+              || adopted instanceof AggregatorEvent.Sealed
+              || adopted instanceof AggregatorEvent.UploadProgressed
+              || adopted instanceof AggregatorEvent.RoundRefused ->
+          new AggregatorProbe(runner, nodeId, regionId, workload).accept(adopted);
       case AggregatorEvent.ChildAccepted accepted ->
           reportTrigger(Kind.ACCEPTED, accepted.round(), accepted.acceptedCount(), "");
       case AggregatorEvent.Sealed sealed ->
@@ -119,6 +137,6 @@ final class AggregatorProbe implements Consumer<AggregatorEvent>, ServerIntercep
   }
 
   private NodeEvent createEvent(Kind kind, long round, long value, String detail) {
-    return new NodeEvent(0, kind, self.id(), self.group(), round, value, detail);
+    return new NodeEvent(0, kind, nodeId, groupId, round, value, detail);
   }
 }

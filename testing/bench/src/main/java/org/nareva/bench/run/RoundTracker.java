@@ -45,6 +45,7 @@ final class RoundTracker {
           recorder.append(new HistoryEvent.SpecIssued(round));
         }
       }
+      case MOVED -> progress.accept("round %d: %s".formatted(round, event.detail()));
       case DELIVERED -> recorder.append(new HistoryEvent.ReceiptReported(event.node(), round));
       case SAVED -> recordOutcome(round, event.value(), "");
       case REFUSED -> {

@@ -1,5 +1,6 @@
 package org.nareva.bench.run;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.time.Duration;
@@ -144,6 +145,10 @@ final class Run implements ClusterListener {
   }
 
   private void runRounds() throws RunFailedException, InterruptedException {
+    Roster roster = cluster.getRoster();
+    recorder.append(
+        new HistoryEvent.StandbysListed(
+            Maps.toMap(roster.getRegionIds(), id -> roster.getHostIds(id).stream().skip(1).toList())));
     recorder.append(
         new HistoryEvent.TrainingStarted(
             workload.period().toMillis(),
