@@ -92,7 +92,7 @@ class SimulationTest {
   void oracleDetectsMutation(Mutation mutation) {
     Optional<Outcome> detection =
         LongStream.range(0, MAX_SEEDS_PER_MUTATION)
-            .filter(seed -> !mutation.needsStandbys() || seed % federations.size() == 2)
+            .filter(seed -> mutation.needsStandbys() == selectFederation(federations, seed).hasStandbys)
             .mapToObj(seed -> runSchedule(federations, seed, mutation, null))
             .filter(
                 outcome ->
@@ -131,10 +131,14 @@ class SimulationTest {
       long seed,
       @Nullable Mutation mutation,
       @Nullable List<String> trace) {
-    Federation federation = candidates.get(Math.floorMod(seed, candidates.size()));
+    Federation federation = selectFederation(candidates, seed);
     Scheduler scheduler = new Scheduler(seed, federation.hasStandbys, mutation, trace);
     new World(scheduler, federation).runSchedule();
     return new Outcome(seed, scheduler.getViolation(), scheduler.counters);
+  }
+
+  private static Federation selectFederation(List<Federation> candidates, long seed) {
+    return candidates.get(Math.floorMod(seed, candidates.size()));
   }
 
   private static Path writeTrace(long seed) throws IOException {
