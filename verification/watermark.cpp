@@ -102,7 +102,7 @@ struct State {
 
   bool enterEpoch(int index) {
     Replica& replica = replicas[index];
-    if (!replica.claimedTerm || !hasCopy(replica.claimedWatermark)) return false;
+    if (!replica.claimedTerm) return false;
     raiseTerm(replica, replica.claimedTerm);
     addMark(replica, watermarkIsMark ? replica.claimedWatermark : 0);
     replica.claimedTerm = replica.claimedWatermark = 0;

@@ -205,6 +205,11 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
     return isReady() && node.isLeader();
   }
 
+  @Override
+  public Duration getQuorumAge() {
+    return node.getQuorumAge();
+  }
+
   private long getLeaderTerm() {
     long term = getTerm();
     return isLeader() ? term : -1;

@@ -1,5 +1,6 @@
 package org.nareva.replication;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +28,9 @@ public interface ReplicaGroup extends AutoCloseable {
 
   /** Returns whether this replica leads, has applied earlier terms, and has a live quorum. */
   boolean isLeader();
+
+  /** Returns the time since a majority last confirmed this replica as its leader, up to 1 minute. */
+  Duration getQuorumAge();
 
   /** Returns the leader that this replica last heard from, or empty during an election. */
   Optional<String> findLeaderId();

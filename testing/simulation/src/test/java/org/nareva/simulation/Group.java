@@ -42,6 +42,7 @@ final class Group {
   private @Nullable Leader leader;
   private long openedAtMillis;
   private int term;
+  private long outageStartMillis;
   private long stoppedUntilMillis;
   private long detachedUntilMillis;
 
@@ -86,9 +87,14 @@ final class Group {
     return scheduler.getNowMillis() >= Math.max(stoppedUntilMillis, detachedUntilMillis);
   }
 
+  long getOutageAgeMillis() {
+    return isConnected() ? 0 : scheduler.getNowMillis() - outageStartMillis;
+  }
+
   /** Stops every replica, or else only cuts the group off from the national tier. */
   void startOutage(boolean isStopped, long durationMillis) {
     scheduler.traceEvent("%s is %s for %d ms", id, isStopped ? "stopped" : "detached", durationMillis);
+    outageStartMillis = scheduler.getNowMillis() - getOutageAgeMillis();
     long endMillis = scheduler.getNowMillis() + durationMillis;
     if (isStopped) {
       stoppedUntilMillis = Math.max(stoppedUntilMillis, endMillis);

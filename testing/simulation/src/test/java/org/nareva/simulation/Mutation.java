@@ -1,5 +1,6 @@
 package org.nareva.simulation;
 
+import java.util.EnumSet;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.state.GroupTransitions;
 import org.nareva.aggregator.state.Rounds;
@@ -39,7 +40,7 @@ enum Mutation {
   }
 
   boolean needsStandbys() {
-    return this == MOVE_DROPS_RECEIPTS || this == MOVE_DROPS_LIST || expectedRule == Rule.P6_STANDBY;
+    return EnumSet.range(IGNORE_LEASE, NEVER_MOVE).contains(this);
   }
 
   /** Returns {@link GroupTransitions#apply}, altered by {@code mutation} unless that is null. */

@@ -121,8 +121,14 @@ final class Oracle {
         reportedTotal);
   }
 
-  void checkPayment(String assigneeId, String regionId, long round) {
-    for (String groupId : List.of(formatStateId(assigneeId, regionId), Roster.NATIONAL_GROUP)) {
+  void checkPayment(Group grantor, String regionId, long round) {
+    scheduler.checkRule(
+        Rule.P9_FRESH_GRANT,
+        grantor.getOutageAgeMillis() < 2000,
+        "a site pays %d ms after %s lost the national tier",
+        grantor.getOutageAgeMillis(),
+        grantor.id);
+    for (String groupId : List.of(formatStateId(grantor.id, regionId), Roster.NATIONAL_GROUP)) {
       long ageMillis =
           scheduler.getNowMillis()
               - closingMillis.getOrDefault(

@@ -18,7 +18,7 @@ enum Rule {
   /** With no other fault, a round in which regions are lost is saved with all sites. */
   P6_STANDBY,
   P7_OWN_ROUND,
-  /** No site pays 2 s after either tier has closed the round. */
+  /** No site pays 2 s after either tier has closed the round, or the two have lost contact. */
   P9_FRESH_GRANT,
   MONOTONIC_VERSIONS,
   MONOTONIC_ROUNDS,

@@ -51,6 +51,8 @@ final class SimulatedSite {
   /** The data directory: ledger rows in order of insertion, and the outbox. */
   private record Disk(List<LedgerEntry> entries, @Nullable Payload payload) {}
 
+  private record Grant(Group group, long expiryNanos) {}
+
   private final World world;
   private final Scheduler scheduler;
   private final Member member;
@@ -246,10 +248,10 @@ final class SimulatedSite {
     worker.runOperation(
         () ->
             worker.callWithRetry(
-                id + " RequestGrant", () -> discoverLeader().handleGrantRequest(id, request)),
-        expiryNanos -> {
-          if (TimeUnit.MILLISECONDS.toNanos(scheduler.getNowMillis()) < expiryNanos) {
-            world.oracle.checkPayment(getAssignee().id, member.group(), round);
+                id + " RequestGrant", () -> requestGrantAt(getAssignee(), request)),
+        grant -> {
+          if (TimeUnit.MILLISECONDS.toNanos(scheduler.getNowMillis()) < grant.expiryNanos()) {
+            world.oracle.checkPayment(grant.group(), member.group(), round);
             recordRelease(draw);
           } else {
             scheduler.incrementCounter("grant expired");
@@ -257,6 +259,13 @@ final class SimulatedSite {
           }
         },
         this::declineRound);
+  }
+
+  private CompletableFuture<Grant> requestGrantAt(Group group, GrantRequest request) {
+    return group
+        .discoverLeader(member.group())
+        .handleGrantRequest(id, request)
+        .thenApply(expiryNanos -> new Grant(group, expiryNanos));
   }
 
   private void recordRelease(SiteAction.Draw draw) {

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.rounds;
 
+import org.nareva.aggregator.state.GrantPolicy;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.aggregator.state.AssignmentPolicy;
 import java.util.LinkedHashSet;
@@ -272,7 +273,8 @@ public final class NationalRole implements TierRole {
   public Optional<RoundDirective> createDirective(
       String childId, Map<String, Duration> contactAges) {
     return Optional.ofNullable(tally)
-        .map(current -> current.createDirective(childId, contactAges, System.nanoTime()));
+        .map(current -> current.createDirective(childId, contactAges, System.nanoTime()))
+        .map(directive -> GrantPolicy.limitLease(directive, replica.group.getQuorumAge()));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.state;
 
+import org.nareva.protocol.v1.RoundDirective;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -85,6 +86,20 @@ public final class GrantPolicy {
       throw createDenial("fewer than 8 sites of the region can deliver now");
     }
     return Comparators.min(validity, inputs.lease());
+  }
+
+  /**
+   * Shortens a national lease by {@code quorumAge}, the time since a majority confirmed the leader.
+   * Without a majority it accepts no receipt, and its successor may have refused the round.
+   */
+  public static RoundDirective limitLease(RoundDirective directive, Duration quorumAge) {
+    long maxMillis = MAX_EVIDENCE_AGE.minus(quorumAge).toMillis();
+    if (directive.getLeaseMillis() <= Math.max(0, maxMillis)) {
+      return directive;
+    }
+    return maxMillis > 0
+        ? directive.toBuilder().setLeaseMillis(maxMillis).build()
+        : directive.toBuilder().clearLeaseMillis().setDenial("the national leader does not hear its peers").build();
   }
 
   /** Returns the site's entry, unless nothing can make it pay in the requested round any more. */

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.state;
 
+import org.nareva.protocol.v1.RoundDirective;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -32,6 +33,17 @@ class GrantPolicyTest {
       reports.put(site.getId(), ChildReport.getDefaultInstance());
       contactAges.put(site.getId(), Duration.ZERO);
     }
+  }
+
+  @Test
+  void leaseExpiresWithTheLeadersLastConfirmationByAMajority() {
+    RoundDirective directive = RoundDirective.newBuilder().setLeaseMillis(1500).build();
+
+    assertThat(GrantPolicy.limitLease(directive, Duration.ofMillis(200))).isEqualTo(directive);
+    assertThat(GrantPolicy.limitLease(directive, Duration.ofMillis(1000)).getLeaseMillis()).isEqualTo(800);
+    RoundDirective expired = GrantPolicy.limitLease(directive, Duration.ofMillis(1800));
+    assertThat(expired.getLeaseMillis()).isZero();
+    assertThat(expired.getDenial()).contains("peers");
   }
 
   @Test

@@ -8,6 +8,8 @@ import org.nareva.replication.Monitors;
 
 /** Tells from the followers' replies whether a majority still follows this leader. */
 final class QuorumTracker {
+  private static final Duration MAX_CONFIRMATION_AGE = Duration.ofMinutes(1);
+
   private record TermEnd(long term, long nanos) {}
 
   private final int requiredFollowerCount;
@@ -65,6 +67,13 @@ final class QuorumTracker {
     long remainingNanos = getMajorityValue(term, appender -> appender.getExpiryNanos() - now);
     TermEnd end = termEnd;
     return end.term == term ? Math.min(remainingNanos, end.nanos - now) : remainingNanos;
+  }
+
+  /** Returns the time since the last request of {@code term} that a majority has accepted. */
+  Duration getConfirmationAge(long term) {
+    long startNanos = System.nanoTime() - MAX_CONFIRMATION_AGE.toNanos();
+    long nanos = getMajorityValue(term, appender -> appender.getConfirmedNanos() - startNanos);
+    return MAX_CONFIRMATION_AGE.minusNanos(Math.clamp(nanos, 0, MAX_CONFIRMATION_AGE.toNanos()));
   }
 
   /**

@@ -376,6 +376,10 @@ public final class RaftNode implements AutoCloseable {
         && current.term == getTerm();
   }
 
+  public Duration getQuorumAge() {
+    return quorum.getConfirmationAge(getTerm());
+  }
+
   public Optional<String> findLeaderId() {
     return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
   }
