@@ -1,5 +1,6 @@
 package org.nareva.model;
 
+import org.nareva.tensors.TensorInfo;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.HashMap;
 import java.util.Map;
@@ -41,12 +42,12 @@ public record ModelDescription(
     UNNOISED
   }
 
-  public static boolean isAttached(FloatTensors model) {
+  public static boolean isAttached(TensorInfo model) {
     return model.metadata().containsKey(METADATA_KEY);
   }
 
   /** Returns nothing for a format-1 file, or one that another program wrote. */
-  public static Optional<ModelDescription> find(FloatTensors model)
+  public static Optional<ModelDescription> find(TensorInfo model)
       throws InvalidTensorFileException {
     try {
       return Optional.ofNullable(model.metadata().get(METADATA_KEY))
@@ -63,7 +64,7 @@ public record ModelDescription(
    * not the output of fine-tuning, its running statistics are frozen, and its weights belong to
    * those records.
    */
-  public static void requirePublishable(FloatTensors model, @Nullable RecordSchema records)
+  public static void requirePublishable(TensorInfo model, @Nullable RecordSchema records)
       throws InvalidTensorFileException {
     FrozenTensors.requireTrainable(model);
     ModelDescription description = find(model).orElse(null);
@@ -103,11 +104,16 @@ public record ModelDescription(
    * returned unchanged: its label and features are defined by its own trainer.
    */
   public FloatTensors attachTo(FloatTensors model) {
+    return new FloatTensors(model.layout(), model.values(), attachToInfo(model).metadata());
+  }
+
+  /** As {@link #attachTo}, without the values. */
+  public TensorInfo attachToInfo(TensorInfo model) {
     if (!ModelFile.isBuiltIn(model)) {
       return model;
     }
     Map<String, String> metadata = new HashMap<>(model.metadata());
     metadata.put(METADATA_KEY, JSON.writeValueAsString(this));
-    return new FloatTensors(model.layout(), model.values(), metadata);
+    return TensorInfo.of(model.layout(), metadata);
   }
 }

@@ -1,5 +1,10 @@
 package org.nareva.model;
 
+import org.jspecify.annotations.Nullable;
+import org.nareva.tensors.FrozenTensors;
+import org.nareva.tensors.FloatSource;
+import org.nareva.tensors.TensorFile;
+import org.nareva.tensors.TensorInfo;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -22,39 +27,50 @@ public final class ModelFile {
     return Safetensors.readFloats(file).values();
   }
 
-  /** Reads a model that a user supplies. Every failure names {@code file}. */
-  public static FloatTensors readFinite(Path file) throws IOException {
+  /** Opens a model that a user supplies, if it is finite. Every failure names {@code file}. */
+  public static TensorFile openFinite(Path file) throws IOException {
     try {
       if (Files.isDirectory(file)) {
         throw new InvalidTensorFileException("expected a safetensors file, found a directory");
       }
-      return requireFinite(Safetensors.readFloats(file));
+      try (TensorFile model = TensorFile.open(file)) {
+        model.requireFinite();
+      }
+      return TensorFile.open(file);
     } catch (InvalidTensorFileException e) {
       throw new InvalidTensorFileException(file, e);
     }
   }
 
-  /** Returns {@code model} if it has at least one value, and no NaN or infinity. */
-  public static FloatTensors requireFinite(FloatTensors model) throws InvalidTensorFileException {
-    float[] values = model.values();
-    if (values.length == 0) {
-      throw new InvalidTensorFileException("no floating-point tensor has a value");
+  /** As {@link #openFinite}, on the heap. */
+  public static FloatTensors readFinite(Path file) throws IOException {
+    try (TensorFile model = openFinite(file)) {
+      float[] values = new float[model.getLength()];
+      model.read(0, values, 0, values.length);
+      return new FloatTensors(model.layout(), values, model.metadata());
     }
-    int index = 0;
-    for (TensorLayout.Tensor tensor : model.layout().tensors()) {
-      for (int end = index + tensor.getValueCount(); index < end; index++) {
-        if (!Float.isFinite(values[index])) {
-          throw new InvalidTensorFileException(
-              "tensor \"" + tensor.name() + "\" holds " + values[index]);
-        }
-      }
-    }
-    return model;
   }
 
-  /** Writes the weights of a version saved from {@code model}, without a description. */
-  public static void writeCanonical(OutputStream output, FloatTensors model) throws IOException {
-    Safetensors.writeFloats(output, ServerOptimizer.createInitial(model).weights());
+  /** Writes the weights of a version saved from {@code model}, as {@link ServerOptimizer#createInitial} has them. */
+  public static void writeCanonical(OutputStream output, TensorFile model, @Nullable ModelDescription description) throws IOException {
+    TensorInfo info = ServerOptimizer.inheritInfo(model);
+    // Adding 0.0 turns -0.0 into 0.0, and adding -0.0 changes nothing.
+    float zero = info.metadata().containsKey(FrozenTensors.METADATA_KEY) ? -0f : 0f;
+    var values = new FloatSource() {
+      @Override
+      public int getLength() {
+        return model.getLength();
+      }
+
+      @Override
+      public void read(int start, float[] target, int offset, int count) throws IOException {
+        model.read(start, target, offset, count);
+        for (int index = offset; index < offset + count; index++) {
+          target[index] += zero;
+        }
+      }
+    };
+    Safetensors.writeFloats(output, info.layout(), (description == null ? info : description.attachToInfo(info)).metadata(), values);
   }
 
   /** Writes the readmission model's layout: one F32 tensor called "weights". */
@@ -68,8 +84,8 @@ public final class ModelFile {
   }
 
   /** Returns whether {@code model} has the layout that the built-in trainer and scoring expect. */
-  public static boolean isBuiltIn(FloatTensors model) {
-    return model.layout().equals(createLayout(model.values().length));
+  public static boolean isBuiltIn(TensorInfo model) {
+    return model.layout().equals(createLayout(model.layout().getValueCount()));
   }
 
   /** Returns the log-odds of a record without features. */

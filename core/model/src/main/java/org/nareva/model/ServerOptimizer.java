@@ -1,5 +1,6 @@
 package org.nareva.model;
 
+import org.nareva.tensors.TensorInfo;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,8 +14,8 @@ import org.nareva.tensors.MetadataNumbers;
 import org.nareva.tensors.TensorNames;
 
 /**
- * The server step that adds the mean update to the model. It serves supplied models, sites' own
- * trainers and format-1 federations; {@link CalibratedOptimizer} serves the built-in trainer.
+ * The server step that adds the mean update to the model. It serves averaging runs from the built-in
+ * zeros, and replays the supplied models of formats 1 to 4, which had no deltas.
  *
  * <p>The state holds the running sum of all steps and the variance of the privacy noise in it. The
  * published weights are that sum, soft-thresholded in proportion to the noise, which removes most
@@ -132,11 +133,14 @@ public final class ServerOptimizer {
         * Math.sqrt(MetadataNumbers.parseNonNegative(state, NOISE_VARIANCE));
   }
 
-  private static Checkpoint createCheckpoint(
-      FloatTensors source, double noiseVariance, double thresholdDeviations) {
-    float[] sums = source.values();
-    requireFinite(sums);
-    Map<String, String> inherited = new HashMap<>(source.metadata());
+  /** Returns whether {@code state} is this optimizer's, and equals its published weights. */
+  public static boolean isUnthresholded(TensorInfo state) {
+    return Double.toString(0).equals(state.metadata().get(THRESHOLD_DEVIATIONS));
+  }
+
+  /** Returns {@code model} with only the metadata that passes from version to version. */
+  public static TensorInfo inheritInfo(TensorInfo model) {
+    Map<String, String> inherited = new HashMap<>(model.metadata());
     inherited
         .keySet()
         .retainAll(
@@ -145,9 +149,27 @@ public final class ServerOptimizer {
                 TensorNames.ORDER_KEY,
                 FrozenTensors.METADATA_KEY,
                 FeatureMap.METADATA_KEY));
-    Map<String, String> metadata = new HashMap<>(inherited);
+    return TensorInfo.of(model.layout(), inherited);
+  }
+
+  /** Returns the metadata of the state in {@link #createInitial(FloatTensors)}. */
+  public static Map<String, String> createInitialMetadata(TensorInfo model) {
+    return createMetadata(model, 0, 0);
+  }
+
+  private static Map<String, String> createMetadata(TensorInfo source, double noiseVariance, double thresholdDeviations) {
+    Map<String, String> metadata = new HashMap<>(inheritInfo(source).metadata());
     metadata.put(NOISE_VARIANCE, Double.toString(noiseVariance));
     metadata.put(THRESHOLD_DEVIATIONS, Double.toString(thresholdDeviations));
+    return metadata;
+  }
+
+  private static Checkpoint createCheckpoint(
+      FloatTensors source, double noiseVariance, double thresholdDeviations) {
+    float[] sums = source.values();
+    requireFinite(sums);
+    Map<String, String> inherited = inheritInfo(source).metadata();
+    Map<String, String> metadata = createMetadata(source, noiseVariance, thresholdDeviations);
     float threshold = (float) (thresholdDeviations * Math.sqrt(noiseVariance));
     // Only a supplied model freezes tensors. Its threshold of 0 would still turn -0.0 into 0.0.
     float[] weights =

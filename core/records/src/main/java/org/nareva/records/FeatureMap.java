@@ -1,5 +1,6 @@
 package org.nareva.records;
 
+import org.nareva.tensors.TensorInfo;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -71,14 +72,14 @@ public final class FeatureMap {
     return new FeatureMap(Mode.KNOTS, dimension, schema, knots);
   }
 
-  public static boolean hasKnots(FloatTensors model) {
+  public static boolean hasKnots(TensorInfo model) {
     return model.metadata().containsKey(METADATA_KEY);
   }
 
   /** Returns the map that the weights of {@code model} belong to. */
-  public static FeatureMap fromModel(FloatTensors model, @Nullable RecordSchema schema)
+  public static FeatureMap fromModel(TensorInfo model, @Nullable RecordSchema schema)
       throws InvalidTensorFileException {
-    FeatureMap plain = createLogarithmic(model.values().length, schema);
+    FeatureMap plain = createLogarithmic(model.layout().getValueCount(), schema);
     if (!hasKnots(model)) {
       return plain;
     }

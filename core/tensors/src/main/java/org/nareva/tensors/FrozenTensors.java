@@ -1,5 +1,9 @@
 package org.nareva.tensors;
 
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
@@ -23,17 +27,35 @@ public final class FrozenTensors {
       Pattern.compile(
           "((running|moving)_|\\._)(mean|var|variance)(:\\d+)?$|(^|[./])batch_stats[./]");
 
-  private FrozenTensors() {}
+  /** The frozen ranges of indices. */
+  private final NavigableMap<Integer, Integer> endsByStart;
+
+  private FrozenTensors(NavigableMap<Integer, Integer> endsByStart) {
+    this.endsByStart = endsByStart;
+  }
 
   /** Returns the indices of the frozen values of {@code model}. */
-  public static BitSet findIndices(FloatTensors model) throws InvalidTensorFileException {
-    Set<String> names = parseNames(model);
+  public static BitSet findIndices(TensorInfo model) throws InvalidTensorFileException {
     var indices = new BitSet();
+    parse(model).endsByStart.forEach(indices::set);
+    return indices;
+  }
+
+  /** Zeroes the frozen ones of the values {@code [start, start + count)}, which are at {@code chunk[0]}. */
+  public void clearValues(float[] chunk, int start, int count) {
+    int first = Objects.requireNonNullElse(endsByStart.floorKey(start), start);
+    endsByStart.subMap(first, start + count).forEach((from, end) ->
+        Arrays.fill(chunk, Math.max(0, from - start), Math.clamp((long) end - start, 0, count), 0));
+  }
+
+  public static FrozenTensors parse(TensorInfo model) throws InvalidTensorFileException {
+    Set<String> names = parseNames(model);
+    NavigableMap<Integer, Integer> endsByStart = new TreeMap<>();
     int start = 0;
     for (TensorLayout.Tensor tensor : model.layout().tensors()) {
       int end = start + tensor.getValueCount();
-      if (names.remove(tensor.name())) {
-        indices.set(start, end);
+      if (names.remove(tensor.name()) && end > start) {
+        endsByStart.put(start, end);
       }
       start = end;
     }
@@ -42,12 +64,13 @@ public final class FrozenTensors {
           "metadata %s names \"%s\", which is not a floating-point tensor of the model"
               .formatted(METADATA_KEY, names.iterator().next()));
     }
-    return indices;
+    return new FrozenTensors(endsByStart);
   }
 
   /** Requires that {@code model} freezes all its running statistics, and not all its values. */
-  public static void requireTrainable(FloatTensors model) throws InvalidTensorFileException {
-    if (findIndices(model).cardinality() == model.values().length) {
+  public static void requireTrainable(TensorInfo model) throws InvalidTensorFileException {
+    int frozenCount = parse(model).endsByStart.entrySet().stream().mapToInt(range -> range.getValue() - range.getKey()).sum();
+    if (frozenCount == model.layout().getValueCount()) {
       throw new InvalidTensorFileException(
           "metadata " + METADATA_KEY + " names every tensor, so no round could change the model");
     }
@@ -61,7 +84,7 @@ public final class FrozenTensors {
     }
   }
 
-  private static Set<String> parseNames(FloatTensors model) throws InvalidTensorFileException {
+  private static Set<String> parseNames(TensorInfo model) throws InvalidTensorFileException {
     Set<String> names = new HashSet<>();
     String text = model.metadata().get(METADATA_KEY);
     if (text == null) {

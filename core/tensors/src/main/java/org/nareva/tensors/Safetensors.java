@@ -1,5 +1,7 @@
 package org.nareva.tensors;
 
+import java.util.List;
+import java.io.ByteArrayOutputStream;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -127,6 +129,20 @@ public final class Safetensors {
         });
   }
 
+  /** Returns the bytes that precede the values in the output of {@link #writeFloats}. */
+  public static byte[] createFloatHeader(TensorInfo tensors) throws IOException {
+    var output = new ByteArrayOutputStream();
+    SafetensorsHeader.write(output, tensors.layout(), DataType.F32, tensors.metadata());
+    return output.toByteArray();
+  }
+
+  /** Returns the bytes that precede the values in a file with one I8 tensor. */
+  public static byte[] createByteHeader(String name, List<Integer> shape, Map<String, String> metadata) throws IOException {
+    var output = new ByteArrayOutputStream();
+    SafetensorsHeader.write(output, new TensorLayout(List.of(new Tensor(name, shape))), DataType.I8, metadata);
+    return output.toByteArray();
+  }
+
   /** Writes a file with one I32 vector. */
   public static void writeInts(OutputStream output, String name, int[] values) throws IOException {
     SafetensorsHeader.write(
@@ -137,7 +153,7 @@ public final class Safetensors {
         (chunk, index, count) -> chunk.asIntBuffer().put(values, index, count));
   }
 
-  private static TensorLayout createFloatLayout(SafetensorsHeader header)
+  static TensorLayout createFloatLayout(SafetensorsHeader header)
       throws InvalidTensorFileException {
     try {
       return new TensorLayout(
@@ -150,7 +166,7 @@ public final class Safetensors {
     }
   }
 
-  private static void decodeFloats(
+  static void decodeFloats(
       DataType type, ByteBuffer chunk, float[] values, int start, int count) {
     if (type == DataType.F32) {
       chunk.asFloatBuffer().get(values, start, count);

@@ -1,5 +1,6 @@
 package org.nareva.config;
 
+import org.nareva.tensors.TensorInfo;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.ModelDescription;
 import org.nareva.model.ModelFile;
@@ -41,7 +42,7 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
     Optimizer optimizer = previous == null ? defaultOptimizer : previous.optimizer();
     Model model = root.readTable("model", table -> readModel(table, siteCount, privacy, optimizer));
     String name = root.get("name").asString();
-    FloatTensors initial =
+    TensorInfo initial =
         previous == null && model.initial() != null ? model.initial().tensors() : null;
     try {
       RecordSchema records =
@@ -84,7 +85,7 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
     }
   }
 
-  private static @Nullable RecordSchema findRecords(@Nullable FloatTensors model)
+  private static @Nullable RecordSchema findRecords(@Nullable TensorInfo model)
       throws InvalidTensorFileException {
     return model == null
         ? null
@@ -125,7 +126,7 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
     InitialModel initial =
         table.find("initial").map(value -> InitialModel.read(value.asPath())).orElse(null);
     int defaultDimension =
-        initial == null ? ModelFile.DEFAULT_DIMENSION : initial.tensors().values().length;
+        initial == null ? ModelFile.DEFAULT_DIMENSION : initial.tensors().layout().getValueCount();
     int dimension = table.get("dimension", TomlValue::asInt, defaultDimension);
     ConfigException.require(
         initial == null || dimension == defaultDimension,

@@ -1,5 +1,8 @@
 package org.nareva.config;
 
+import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorFile;
+import org.nareva.tensors.TensorInfo;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -17,14 +20,14 @@ import org.nareva.tensors.FloatTensors;
  *
  * @param sha256 in hex, of the weights file that version 0 will have
  */
-public record InitialModel(FloatTensors tensors, String sha256) {
+public record InitialModel(Path file, TensorInfo tensors, String sha256) {
   /** Throws {@link ConfigException} unless {@code file} is a finite model. */
   static InitialModel read(Path file) {
     MessageDigest digest = Hashes.createDigest();
-    try (var output = new DigestOutputStream(OutputStream.nullOutputStream(), digest)) {
-      FloatTensors tensors = ModelFile.readFinite(file);
-      ModelFile.writeCanonical(output, tensors);
-      return new InitialModel(tensors, HexFormat.of().formatHex(digest.digest()));
+    try (var output = new DigestOutputStream(OutputStream.nullOutputStream(), digest);
+        TensorFile model = ModelFile.openFinite(file)) {
+      ModelFile.writeCanonical(output, model, /* description= */ null);
+      return new InitialModel(file, TensorInfo.of(model.layout(), model.metadata()), HexFormat.of().formatHex(digest.digest()));
     } catch (NoSuchFileException e) {
       throw new ConfigException("the initial model " + file + " does not exist", e);
     } catch (IOException e) {
@@ -32,31 +35,36 @@ public record InitialModel(FloatTensors tensors, String sha256) {
     }
   }
 
-  static FloatTensors readVerified(Path file, String sha256) {
+  static InitialModel readVerified(Path file, String sha256) {
     InitialModel model = read(file);
     ConfigException.require(
         model.sha256.equals(sha256),
         "%s is not the initial model that the roster names (SHA-256 %s)",
         file,
         sha256);
-    return model.tensors;
+    return model;
+  }
+
+  /** Reads all values onto the heap. */
+  public FloatTensors readValues() throws IOException {
+    return Safetensors.readFloats(file);
   }
 
   public static Path getFile(Path rosterFile) {
     return rosterFile.resolveSibling("initial.safetensors");
   }
 
-  /** Never replaces {@code file}, which may be the user's original, with its integer tensors. */
-  void write(Path file) throws IOException {
-    if (Files.exists(file)) {
+  /** Never replaces {@code target}, which may be the user's original, with its integer tensors. */
+  void write(Path target) throws IOException {
+    if (Files.exists(target)) {
       ConfigException.require(
-          read(file).sha256.equals(sha256),
+          Files.isSameFile(file, target) || read(target).sha256.equals(sha256),
           "%s holds another model; move it, or write the roster to another directory",
-          file);
+          target);
       return;
     }
-    try (OutputStream output = Files.newOutputStream(file)) {
-      ModelFile.writeCanonical(output, tensors);
+    try (TensorFile model = TensorFile.open(file); OutputStream output = Files.newOutputStream(target)) {
+      ModelFile.writeCanonical(output, model, /* description= */ null);
     }
   }
 }

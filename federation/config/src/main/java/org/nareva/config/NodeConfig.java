@@ -229,7 +229,7 @@ public final class NodeConfig {
    *
    * @throws ConfigException if the file beside the roster is not the one that the roster names
    */
-  public Optional<FloatTensors> readInitialModel() {
+  public Optional<InitialModel> readInitialModel() {
     return Optional.ofNullable(getRoster().getSettings().initialModelSha256())
         .map(sha256 -> InitialModel.readVerified(initialModelFile, sha256));
   }

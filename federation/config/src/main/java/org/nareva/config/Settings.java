@@ -1,5 +1,6 @@
 package org.nareva.config;
 
+import org.nareva.tensors.TensorInfo;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -188,7 +189,7 @@ public record Settings(
   }
 
   /** Requires that {@code model} may become a version under these settings. */
-  public void requirePublishable(FloatTensors model) throws InvalidTensorFileException {
+  public void requirePublishable(TensorInfo model) throws InvalidTensorFileException {
     ModelDescription.requirePublishable(model, records);
     if (FeatureMap.fromModel(model, records).hasKnots() && unit != PrivacyUnit.PATIENT) {
       throw new InvalidTensorFileException(

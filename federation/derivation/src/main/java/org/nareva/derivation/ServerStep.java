@@ -1,5 +1,12 @@
 package org.nareva.derivation;
 
+import org.nareva.derivation.DeltaOptimizer.ModelPaths;
+import org.nareva.model.ModelDescription;
+import org.nareva.protocol.v1.Version;
+import org.nareva.masking.Segment;
+import org.nareva.tensors.FloatSource;
+import org.nareva.tensors.IntSource;
+import org.nareva.tensors.TensorInfo;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,8 +37,9 @@ public final class ServerStep {
   private static final double MIN_TRAINED_FRACTION = 1e-6;
 
   private final Settings settings;
-  private final ServerOptimizer.Step step;
-  private final Turnout turnout;
+  private final IntSource aggregate;
+  private final double rosterWeight;
+  private final Turnout listedTurnout;
   private final int mechanism;
   private final Calibration calibration;
   private final int siteCount;
@@ -41,31 +49,23 @@ public final class ServerStep {
       int mechanism,
       double rosterWeight,
       Calibration calibration,
-      int[] aggregate,
+      IntSource aggregate,
       int siteCount,
-      Turnout turnout) {
+      Turnout listedTurnout) {
     this.settings = settings;
     this.mechanism = mechanism;
+    this.rosterWeight = rosterWeight;
     this.calibration = calibration;
+    this.aggregate = aggregate;
     this.siteCount = siteCount;
-    this.turnout =
-        new Turnout(
-            turnout.listedWeight() * estimateTrainedFraction(calibration, aggregate, siteCount),
-            turnout.remainingRounds());
-    step =
-        new ServerOptimizer.Step(
-            aggregate,
-            settings.dimension(),
-            settings.clipNorm() * calibration.getUnit(),
-            rosterWeight,
-            calibration.getStandardDeviation(siteCount));
+    this.listedTurnout = listedTurnout;
   }
 
   /**
    * {@code aggregate} is the sum of the releases of {@code headers}. It is not copied or modified.
    */
   public static ServerStep create(
-      Roster roster, RoundSpec spec, int[] aggregate, List<Header> headers) {
+      Roster roster, RoundSpec spec, IntSource aggregate, List<Header> headers) {
     // Sorted, so that the rounding does not depend on the order of the headers.
     double listedWeight =
         headers.stream()
@@ -116,18 +116,62 @@ public final class ServerStep {
         RoundSpec.selectMechanism(settings),
         rosterWeight,
         calibration,
-        aggregate,
+        IntSource.wrap(aggregate),
         siteCount,
         new Turnout(listedWeight, remainingRounds));
   }
 
-  /** Returns the weights and the optimizer state that follow {@code previousState}. */
+  /** Returns whether a step of {@code mechanism} from {@code previousState} is {@link #applyDelta}. */
+  public static boolean producesDelta(Settings settings, int mechanism, TensorInfo previousState) {
+    return mechanism >= RoundSpec.PATIENT_MECHANISM && SuppliedModel.usesDeltas(settings) && DeltaOptimizer.acceptsState(previousState);
+  }
+
+  public boolean producesDelta(TensorInfo previousState) {
+    return producesDelta(settings, mechanism, previousState);
+  }
+
+  /**
+   * Writes the files of {@code nextPaths} and {@code deltaFile} in bounded memory. Returns a record
+   * that has only their hashes and its risk_calibration.
+   */
+  public Version applyDelta(Version previous, ModelPaths previousPaths, ModelDescription description, ModelPaths nextPaths, Path deltaFile) throws IOException {
+    return DeltaOptimizer.applyStep(previous, previousPaths, settings.dimension(), _ -> openUpdate(), description, nextPaths, deltaFile);
+  }
+
+  /** Returns the server rate times the mean update, for one thread to read by chunk. */
+  private FloatSource openUpdate() {
+    float scale = (float) (settings.serverRate() * getUnit() / rosterWeight);
+    int[] sums = new int[Segment.CHUNK_LENGTH];
+    return new FloatSource() {
+      @Override
+      public int getLength() {
+        return settings.dimension();
+      }
+
+      @Override
+      public void read(int start, float[] target, int offset, int count) throws IOException {
+        aggregate.read(start, sums, 0, count);
+        for (int index = 0; index < count; index++) {
+          target[offset + index] = scale * sums[index];
+        }
+      }
+    };
+  }
+
+  private double getUnit() {
+    return settings.clipNorm() * calibration.getUnit();
+  }
+
+  /** Returns the weights and the optimizer state that follow {@code previousState}, on the heap. */
   public Checkpoint apply(Path previousState) throws IOException {
     return apply(Safetensors.readFloats(previousState));
   }
 
   /** As {@link #apply(Path)}. Overwrites the values of {@code previousState}. */
   public Checkpoint apply(FloatTensors previousState) throws IOException {
+    int[] sums = aggregate.toArray();
+    var step = new ServerOptimizer.Step(sums, settings.dimension(), getUnit(), rosterWeight, calibration.getStandardDeviation(siteCount));
+    var turnout = new Turnout(listedTurnout.listedWeight() * estimateTrainedFraction(calibration, sums, siteCount), listedTurnout.remainingRounds());
     if (settings.optimizer() == Optimizer.NEWTON && mechanism >= RoundSpec.PATIENT_MECHANISM) {
       return NewtonOptimizer.applyStep(
           previousState,

@@ -1,5 +1,9 @@
 package org.nareva.derivation;
 
+import org.nareva.model.ModelDescription;
+import org.nareva.model.ModelFile;
+import org.nareva.tensors.TensorFile;
+import org.nareva.tensors.TensorInfo;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -21,6 +25,11 @@ import org.nareva.tensors.Safetensors;
 
 /** Recomputes the model files that a record names, for signers and auditors. */
 public final class VersionModels {
+  @FunctionalInterface
+  private interface Content {
+    void writeTo(OutputStream output) throws IOException;
+  }
+
   private VersionModels() {}
 
   /** Returns whether {@code version} has the initial model that {@code roster} specifies. */
@@ -28,21 +37,42 @@ public final class VersionModels {
       throws IOException {
     Settings settings = roster.getSettings();
     String expectedHash = settings.initialModelSha256();
-    Checkpoint initial =
-        expectedHash == null
-            ? settings.createBuiltInModel()
-            : ServerOptimizer.createInitial(Safetensors.readFloats(weightsFile));
+    if (expectedHash == null) {
+      return matchesCheckpoint(version, roster, settings.createBuiltInModel(), Privacy.PUBLIC);
+    }
     // A roster names an initial model by its hash without a description.
-    return (expectedHash == null
-            || expectedHash.equals(Hashes.toHex(computeHash(initial.weights()))))
-        && matchesCheckpoint(version, roster, initial, Privacy.PUBLIC);
+    return matchesSuppliedModel(version, roster, weightsFile, hash -> expectedHash.equals(Hashes.toHex(hash)));
   }
 
   /** Returns whether {@code version}'s optimizer state is the initial state of its weights. */
   public static boolean matchesSuppliedModel(Version version, Roster roster, Path weightsFile)
       throws IOException {
-    Checkpoint initial = ServerOptimizer.createInitial(Safetensors.readFloats(weightsFile));
-    return matchesCheckpoint(version, roster, initial, Privacy.PUBLIC);
+    return matchesSuppliedModel(version, roster, weightsFile, _ -> true);
+  }
+
+  private static boolean matchesSuppliedModel(Version version, Roster roster, Path weightsFile, Predicate<ByteString> isExpectedModel) throws IOException {
+    try (TensorFile model = TensorFile.open(weightsFile)) {
+      model.requireFinite();
+      ModelDescription description = ModelDescriptions.create(roster, Privacy.PUBLIC);
+      ByteString undescribedHash = computeHash(output -> ModelFile.writeCanonical(output, model, /* description= */ null));
+      ByteString weightsHash = version.getWeights().getHash();
+      ByteString stateHash = version.getOptimizerState().getHash();
+      return !version.hasDelta()
+          && isExpectedModel.test(undescribedHash)
+          && (weightsHash.equals(undescribedHash) || weightsHash.equals(computeHash(output -> ModelFile.writeCanonical(output, model, description))))
+          && matchesRiskCalibration(version, ServerOptimizer.inheritInfo(model))
+          && ((SuppliedModel.usesDeltas(roster.getSettings()) && hasEmptyState(version))
+              || stateHash.equals(computeHash(output -> SuppliedModel.writeWeightsAsState(output, model))));
+    }
+  }
+
+  public static boolean hasEmptyState(Version version) throws IOException {
+    return version.getOptimizerState().getHash().equals(computeHash(SuppliedModel::writeEmptyState));
+  }
+
+  /** Returns whether {@code version} has the model fields that {@link ServerStep#applyDelta} returned. */
+  public static boolean matchesDeltaStep(Version version, Version derived) {
+    return !version.hasTrainingCopy() && version.toBuilder().mergeFrom(derived).build().equals(version);
   }
 
   /**
@@ -72,14 +102,14 @@ public final class VersionModels {
     FloatTensors described =
         ModelDescriptions.create(roster, privacy).attachTo(checkpoint.weights());
     ByteString weightsHash = version.getWeights().getHash();
-    return (computeHash(described).equals(weightsHash)
+    return !version.hasDelta() && (computeHash(described).equals(weightsHash)
             || computeHash(checkpoint.weights()).equals(weightsHash))
         && matchesRiskCalibration(version, checkpoint.weights())
         && computeHash(checkpoint.optimizerState()).equals(version.getOptimizerState().getHash());
   }
 
   /** Format 1 has no risk_calibration, and a RESTORED record copies its original's. */
-  public static boolean matchesRiskCalibration(Version version, FloatTensors weights) {
+  public static boolean matchesRiskCalibration(Version version, TensorInfo weights) {
     RiskCalibration expected = RiskCalibration.fromWeights(weights);
     boolean isOptional =
         expected == RiskCalibration.UNCALIBRATED
@@ -96,9 +126,12 @@ public final class VersionModels {
   }
 
   private static ByteString computeHash(FloatTensors tensors) throws IOException {
+    return computeHash(output -> Safetensors.writeFloats(output, tensors));
+  }
+
+  private static ByteString computeHash(Content content) throws IOException {
     MessageDigest digest = Hashes.createDigest();
-    Safetensors.writeFloats(
-        new DigestOutputStream(OutputStream.nullOutputStream(), digest), tensors);
+    content.writeTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
     return ByteString.copyFrom(digest.digest());
   }
 }

@@ -40,8 +40,11 @@ public final class Versions {
         .allMatch(Set.copyOf(restored.getLostVersionsList())::contains);
   }
 
-  /** Returns the file that sites train from in the round after {@code version}. */
+  /** Returns the file that sites download in the round after {@code version}. */
   public static BlobRef getTrainingModel(Version version) {
+    if (version.hasDelta()) {
+      return version.getDelta();
+    }
     return version.hasTrainingCopy() ? version.getTrainingCopy() : version.getWeights();
   }
 }

@@ -1,5 +1,8 @@
 package org.nareva.audit;
 
+import org.nareva.derivation.DeltaOptimizer.ModelPaths;
+import org.nareva.tensors.IntSource;
+import org.nareva.tensors.TensorFile;
 import static org.nareva.audit.ViolationException.require;
 
 import com.google.protobuf.ByteString;
@@ -161,7 +164,7 @@ final class VersionVerifier {
 
     int[] aggregate = runCheck(Rule.AGGREGATE, () -> verifyAggregate(manifest));
     ServerStep step =
-        ServerStep.create(roster, manifest.getSpec(), aggregate, manifest.getHeaders());
+        ServerStep.create(roster, manifest.getSpec(), IntSource.wrap(aggregate), manifest.getHeaders());
     Optional<FloatTensors> state =
         previous.isPacked()
             ? TaskFailures.awaitResult(previous.recomputedState())
@@ -171,7 +174,11 @@ final class VersionVerifier {
         && (state.isPresent()
             || Files.exists(history.getFile(number - 1, Artifact.OPTIMIZER_STATE))
             || !history.isRecordedAsLost(number - 1))) {
-      verifyStep(step, roster, state);
+      if (producesDelta(step, state)) {
+        verifyDeltaStep(step, roster, previous.version(), state);
+      } else {
+        verifyStep(step, roster, state);
+      }
     } else if (published.isPacked()) {
       if (!history.downloadModel(version)) {
         return createResult(Kind.LOST, suppliedRoster, List.of());
@@ -179,6 +186,35 @@ final class VersionVerifier {
       verifyTrainingCopy();
     }
     return createResult(Kind.TRAINED, roster, manifest.getHeaders());
+  }
+
+  private boolean producesDelta(ServerStep step, Optional<FloatTensors> state) throws IOException {
+    return step.producesDelta(state.isPresent() ? state.get() : runCheck(Rule.MODEL, () -> TensorFile.readInfo(history.getFile(number - 1, Artifact.OPTIMIZER_STATE))));
+  }
+
+  /** Leaves the recomputed model files for the next verifier. */
+  private void verifyDeltaStep(ServerStep step, Roster roster, Version previous, Optional<FloatTensors> state) throws IOException, InterruptedException {
+    ModelPaths base = getModelPaths(number - 1);
+    // The predecessor was recomputed on the heap, or only its optimizer state was downloaded.
+    if ((state.isPresent() || Files.notExists(base.weights())) && !history.downloadModel(previous)) {
+      return;
+    }
+    Path deltaFile = getFile(Artifact.WEIGHTS).resolveSibling(number + ".delta");
+    try {
+      Version derived = runCheck(Rule.MODEL, () -> step.applyDelta(previous, base, ModelDescriptions.create(roster, Privacy.NOISED), getModelPaths(number), deltaFile));
+      require(
+          VersionModels.matchesDeltaStep(version, derived),
+          number,
+          Rule.MODEL,
+          "the weights, the optimizer state or the delta are not the server step from version %d",
+          number - 1);
+    } finally {
+      Files.deleteIfExists(deltaFile);
+    }
+  }
+
+  private ModelPaths getModelPaths(long versionNumber) {
+    return new ModelPaths(history.getFile(versionNumber, Artifact.WEIGHTS), history.getFile(versionNumber, Artifact.OPTIMIZER_STATE));
   }
 
   private void verifyStep(ServerStep step, Roster roster, Optional<FloatTensors> state)
@@ -295,7 +331,7 @@ final class VersionVerifier {
             .equals(version.getRiskCalibration())
         && (version.hasManifest()
             || VersionModels.matchesRiskCalibration(
-                version, Safetensors.readFloats(getFile(Artifact.WEIGHTS))));
+                version, TensorFile.readInfo(getFile(Artifact.WEIGHTS))));
   }
 
   private Approvals verifyApprovals(RoundManifest manifest) throws IOException {

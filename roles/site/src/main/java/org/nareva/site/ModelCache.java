@@ -1,5 +1,23 @@
 package org.nareva.site;
 
+import org.nareva.tensors.InvalidTensorFileException;
+import org.nareva.protocol.v1.DeltaHeader;
+import org.nareva.protocol.v1.Version;
+import org.nareva.documents.DeltaFile;
+import org.nareva.documents.Versions;
+import org.nareva.config.FileStamp;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.Lock;
+import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
+import java.time.Duration;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -18,10 +36,19 @@ import org.nareva.storage.BlobId;
 
 /**
  * Holds the newest model in a file named by its hash. The file's length is the download's offset.
- * It is never fsynced, because the hash is checked on every use.
+ * It is never fsynced, because the hash is checked in every round. Thread-safe.
+ *
+ * <p>Weights that have a delta are computed from the held ones, if that takes fewer bytes.
  */
 final class ModelCache {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ModelCache.class);
   private static final int MAX_DOWNLOAD_COUNT = 3;
+
+  /** The record of the weights that are held or being downloaded. It is only a hint. */
+  private static final String RECORD_FILE_NAME = "record";
+
+  /** A file that was verified this recently, and has not changed, is not hashed again. */
+  private static final Duration VERIFICATION_VALIDITY = Duration.ofMinutes(5);
 
   /** One of the download methods of {@link Upstream}. */
   interface Source {
@@ -29,7 +56,13 @@ final class ModelCache {
         throws IOException, InterruptedException;
   }
 
+  private record Verification(BlobRef file, FileStamp stamp, long timeNanos) {}
+
   private final Path directory;
+  private final Lock fetchLock = new ReentrantLock();
+
+  /** Guarded by {@code fetchLock}. Only a prefetch sets it, and only the next fetch uses it. */
+  private @Nullable Verification prefetched;
 
   /** The size of the model whose fetch failed on the disk, or 0 after a repair. */
   private long failedModelSize;
@@ -38,21 +71,145 @@ final class ModelCache {
     directory = Files.createDirectories(dataDirectory.resolve("models"));
   }
 
+  /** A region has a version's training model at hand, and fetches other files as for readers. */
+  static Source createSource(Upstream upstream, Version version) {
+    return (blob, offset, sink) -> {
+      if (blob.equals(Versions.getTrainingModel(version))) {
+        upstream.download(blob, offset, sink);
+      } else {
+        upstream.downloadAsReader(blob, offset, sink);
+      }
+    };
+  }
+
   Path getPath(BlobRef model) {
     return directory.resolve(Hashes.toHex(model.getHash()));
   }
 
-  /** Deletes other models, downloads what is missing of {@code model}, and verifies it. */
-  void fetchModel(BlobRef model, Source source) throws IOException, InterruptedException {
+  /**
+   * Obtains and verifies {@code model}, which is the weights or the training copy of the signed
+   * {@code version}, and deletes other models.
+   */
+  void fetchModel(Version version, BlobRef model, Source source)
+      throws IOException, InterruptedException {
+    fetchLock.lockInterruptibly();
+    try {
+      Verification known = prefetched;
+      prefetched = null;
+      if (known == null
+          || !known.file().equals(model)
+          || !known.stamp().equals(FileStamp.read(getPath(model)))
+          || System.nanoTime() - known.timeNanos() > VERIFICATION_VALIDITY.toNanos()) {
+        obtainModel(version, model, source);
+      }
+    } finally {
+      fetchLock.unlock();
+    }
+  }
+
+  /** As {@link #fetchModel} for the weights, ahead of the round that needs them. */
+  void prefetchWeights(Version version, Source source) throws IOException, InterruptedException {
+    fetchLock.lockInterruptibly();
+    try {
+      BlobRef weights = version.getWeights();
+      fetchModel(version, weights, source);
+      prefetched = new Verification(weights, FileStamp.read(getPath(weights)), System.nanoTime());
+    } finally {
+      fetchLock.unlock();
+    }
+  }
+
+  private void obtainModel(Version version, BlobRef model, Source source)
+      throws IOException, InterruptedException {
     setFailedModelSize(0); // No probe may delete this download.
     try {
-      downloadModel(model, source);
+      SiteStorage.restoreSubdirectory(directory);
+      boolean isComputed = version.hasDelta() && tryDeltas(version, source);
+      Files.write(directory.resolve(RECORD_FILE_NAME), version.toByteArray());
+      Set<Path> keptFiles = Set.of(getPath(model), directory.resolve(RECORD_FILE_NAME), directory.resolve(SiteStorage.PROBE_FILE_NAME));
+      deleteFiles(path -> !keptFiles.contains(path));
+      if (!isComputed) {
+        downloadFile(model, source);
+      }
     } catch (IOException failure) {
-      // An interrupt closes the file, and the next round resumes it.
+      // An interrupt closes the file, and the next fetch resumes it.
       if (!Thread.currentThread().isInterrupted()) {
         setFailedModelSize(model.getSize());
       }
       throw failure;
+    }
+  }
+
+  /**
+   * Returns whether deltas yielded the weights. An unfinished download of earlier weights is
+   * completed first, so a site catches up even if the weights take it longer than a round.
+   */
+  private boolean tryDeltas(Version version, Source source)
+      throws IOException, InterruptedException {
+    Version held = readHeldRecord();
+    BlobRef base = held.getWeights();
+    Path baseFile = getPath(base);
+    if (base.equals(version.getWeights()) || !Files.isRegularFile(baseFile)) {
+      return false;
+    }
+    long missingSize = Math.max(0, base.getSize() - Files.size(baseFile));
+    long deltaCount = version.getNumber() - held.getNumber();
+    // Deltas of one run differ little in size. One delta is used even if the model is tiny.
+    long maxCount = (version.getWeights().getSize() - missingSize) / Math.max(1, version.getDelta().getSize());
+    if (deltaCount > Math.max(missingSize == 0 ? 1 : 0, maxCount)) {
+      return false;
+    }
+    try {
+      List<Path> deltas = downloadDeltas(version.getDelta(), base, deltaCount, source);
+      if (!deltas.isEmpty() && missingSize > 0) {
+        downloadFile(base, source);
+      }
+      return !deltas.isEmpty() && applyDeltas(baseFile, deltas, version.getWeights());
+    } catch (InvalidTensorFileException | RefusedException failure) {
+      LOGGER.warn("cannot use the deltas of version {}: {}", version.getNumber(), failure.toString());
+      return false;
+    }
+  }
+
+  /** Returns the deltas from {@code base} to {@code last}, or none if {@code maxCount} do not lead there. */
+  private List<Path> downloadDeltas(BlobRef last, BlobRef base, long maxCount, Source source)
+      throws IOException, InterruptedException {
+    List<Path> deltas = new ArrayList<>();
+    for (BlobRef delta = last; deltas.size() < maxCount && delta.getSize() > 0; ) {
+      downloadFile(delta, source);
+      deltas.addFirst(getPath(delta));
+      DeltaHeader header = DeltaFile.readHeader(getPath(delta));
+      if (header.getBaseWeights().equals(base)) {
+        return deltas;
+      }
+      delta = header.getBaseDelta();
+    }
+    return List.of();
+  }
+
+  /** The result's hash also verifies {@code baseFile}. */
+  private boolean applyDeltas(Path baseFile, List<Path> deltas, BlobRef expected)
+      throws IOException {
+    Path input = baseFile;
+    Path output = directory.resolve("output.tmp");
+    BlobRef actual = BlobRef.getDefaultInstance();
+    for (Path delta : deltas) {
+      Files.deleteIfExists(output);
+      actual = DeltaFile.applyDelta(input, delta, output);
+      Files.deleteIfExists(directory.resolve("input.tmp"));
+      input = Files.move(output, directory.resolve("input.tmp"));
+    }
+    if (actual.equals(expected)) {
+      Files.move(input, getPath(expected), StandardCopyOption.ATOMIC_MOVE);
+    }
+    return actual.equals(expected);
+  }
+
+  private Version readHeldRecord() throws IOException {
+    try {
+      return Version.parseFrom(Files.readAllBytes(directory.resolve(RECORD_FILE_NAME)));
+    } catch (NoSuchFileException | InvalidProtocolBufferException _) {
+      return Version.getDefaultInstance();
     }
   }
 
@@ -89,11 +246,8 @@ final class ModelCache {
     }
   }
 
-  private void downloadModel(BlobRef model, Source source)
-      throws IOException, InterruptedException {
-    SiteStorage.restoreSubdirectory(directory);
+  private void downloadFile(BlobRef model, Source source) throws IOException, InterruptedException {
     Path file = getPath(model);
-    deleteFiles(path -> !path.equals(file) && !path.endsWith(SiteStorage.PROBE_FILE_NAME));
     for (int count = 0; count < MAX_DOWNLOAD_COUNT; count++) {
       if (MessageDigest.isEqual(
           resumeDownload(model, file, source), model.getHash().toByteArray())) {

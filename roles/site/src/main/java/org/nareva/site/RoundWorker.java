@@ -1,5 +1,6 @@
 package org.nareva.site;
 
+import org.nareva.protocol.v1.Version;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -180,14 +181,10 @@ final class RoundWorker implements Runnable {
 
   private void downloadModel(SiteAction.Download download)
       throws IOException, InterruptedException {
-    modelFile = site.config().getTrainer().isPresent() ? download.weights() : download.model();
-    // A region stores only the training model in advance, and fetches other files for readers.
-    site.models()
-        .fetchModel(
-            modelFile,
-            modelFile.equals(download.model())
-                ? site.upstream()::download
-                : site.upstream()::downloadAsReader);
+    Version version = download.version();
+    boolean usesWeights = version.hasDelta() || site.config().getTrainer().isPresent();
+    modelFile = usesWeights ? version.getWeights() : download.model();
+    site.models().fetchModel(version, modelFile, ModelCache.createSource(site.upstream(), version));
     if (progress.checksModelFirst()) {
       try (var workspace = site.workspaces().acquire(settings.dimension())) {
         site.readModel(modelFile, workspace);

@@ -1,5 +1,6 @@
 package org.nareva.site;
 
+import org.nareva.protocol.v1.Version;
 import org.nareva.documents.RoundSpec;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Refusal;
@@ -18,7 +19,7 @@ public sealed interface SiteAction {
    * @param weights the exact weights of the signed version whose training model is {@code model}.
    *     An own trainer gets these instead, since a training copy is rounded.
    */
-  record Download(BlobRef model, BlobRef weights) implements SiteAction {}
+  record Download(BlobRef model, Version version) implements SiteAction {}
 
   /** Wait for a later view. */
   record AwaitSpec() implements SiteAction {}

@@ -180,7 +180,7 @@ public final class SiteStateMachine {
       throw new RefusedException(
           Reason.INVALID_MODEL, "the model is not that of the signed version " + base.getNumber());
     }
-    return new SiteAction.Download(view.getModel(), base.getWeights());
+    return new SiteAction.Download(view.getModel(), base);
   }
 
   private void checkEligibility(LedgerState ledger, RoundProgress progress) {

@@ -1,5 +1,8 @@
 package org.nareva.cli.model;
 
+import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorFile;
+import org.nareva.tensors.TensorInfo;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,12 +31,11 @@ final class ModelFiles {
 
   /** Reads a built-in model of the federation's dimension, without checking its description. */
   static FloatTensors readBuiltIn(NodeConfig config, Path file) throws IOException {
-    FloatTensors model = readModel(config, file);
-    if (!ModelFile.isBuiltIn(model)) {
+    if (!ModelFile.isBuiltIn(checkModel(config, file))) {
       throw new IllegalArgumentException(
           "this command needs the built-in model, which is one vector called \"weights\"; score your own model with your own code");
     }
-    return model;
+    return Safetensors.readFloats(file);
   }
 
   /** Reads a built-in model that has the federation's label, columns and encoding. */
@@ -55,10 +57,10 @@ final class ModelFiles {
     }
   }
 
-  /** Reads a model that may become a version. */
-  static FloatTensors readForPublication(NodeConfig config, Path file, Duration timeout)
+  /** Opens a model that may become a version. */
+  static TensorFile openForPublication(NodeConfig config, Path file, Duration timeout)
       throws IOException, InterruptedException {
-    FloatTensors model = readModel(config, file);
+    TensorInfo model = checkModel(config, file);
     try {
       config.getRoster().getSettings().requirePublishable(model);
     } catch (InvalidTensorFileException e) {
@@ -66,18 +68,20 @@ final class ModelFiles {
         throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
       }
     }
-    return model;
+    return TensorFile.open(file);
   }
 
-  private static FloatTensors readModel(NodeConfig config, Path file) throws IOException {
-    FloatTensors model = ModelFile.readFinite(file);
-    int dimension = config.getRoster().getSettings().dimension();
-    if (model.values().length != dimension) {
-      throw new IllegalArgumentException(
-          "%s has %d weights, but the federation's dimension is %d"
-              .formatted(file, model.values().length, dimension));
+  /** Requires a finite model of the federation's dimension. */
+  private static TensorInfo checkModel(NodeConfig config, Path file) throws IOException {
+    try (TensorFile model = ModelFile.openFinite(file)) {
+      int dimension = config.getRoster().getSettings().dimension();
+      if (model.getLength() != dimension) {
+        throw new IllegalArgumentException(
+            "%s has %d weights, but the federation's dimension is %d"
+                .formatted(file, model.getLength(), dimension));
+      }
+      return TensorInfo.of(model.layout(), model.metadata());
     }
-    return model;
   }
 
   /** Returns false if the federation does not answer within {@code timeout}. */

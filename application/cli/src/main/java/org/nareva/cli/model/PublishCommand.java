@@ -1,5 +1,7 @@
 package org.nareva.cli.model;
 
+import org.nareva.model.ModelFile;
+import org.nareva.tensors.TensorFile;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -148,14 +150,11 @@ abstract class PublishCommand implements Callable<Integer> {
 
     @Override
     int runRequest(NodeConfig config) throws IOException, InterruptedException {
-      FloatTensors model = ModelFiles.readForPublication(config, modelFile, options.getTimeout());
-      Checkpoint initial =
-          ServerOptimizer.createInitial(model)
-              .withDescription(ModelDescriptions.create(config.getRoster(), Privacy.PUBLIC));
       Path canonicalFile = Files.createTempFile("nareva-model", ".safetensors");
       try {
-        try (OutputStream output = Files.newOutputStream(canonicalFile)) {
-          Safetensors.writeFloats(output, initial.weights());
+        try (TensorFile model = ModelFiles.openForPublication(config, modelFile, options.getTimeout());
+            OutputStream output = Files.newOutputStream(canonicalFile)) {
+          ModelFile.writeCanonical(output, model, ModelDescriptions.create(config.getRoster(), Privacy.PUBLIC));
         }
         BlobRef file = Blobs.toRef(BlobId.compute(canonicalFile));
         return publishModel(config, PublishRequest.newBuilder().setFile(file), canonicalFile);

@@ -142,7 +142,7 @@ final class SimulateCommand implements Callable<Integer> {
             rosterSites.stream().mapToDouble(NodePlan::weight).summaryStatistics(),
             initial == null
                 ? settings.createBuiltInModel()
-                : ServerOptimizer.createInitial(initial.tensors()),
+                : ServerOptimizer.createInitial(initial.readValues()),
             directory.resolve("copy"));
     long roundCount = settings.countRounds();
     for (long round = 1; round <= roundCount; round++) {

@@ -1,5 +1,6 @@
 package org.nareva.model.hospital;
 
+import org.nareva.tensors.TensorInfo;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Locale;
@@ -41,7 +42,7 @@ public enum RiskCalibration {
   }
 
   /** Returns what the record of a new version with {@code weights} states. */
-  public static RiskCalibration fromWeights(FloatTensors weights) {
+  public static RiskCalibration fromWeights(TensorInfo weights) {
     RiskCalibration stated = fromLabel(weights.metadata().getOrDefault(KEY, ""));
     return stated == UNASSESSED && ModelFile.isBuiltIn(weights) ? UNCALIBRATED : stated;
   }

@@ -84,10 +84,10 @@ public final class VersionFileCopier {
     replica.getPayloads().setFallback(this::recoverFile);
   }
 
-  /** Commits the replay files of {@code record}. The copies continue if the caller is cancelled. */
+  /** Commits the underived files of {@code record}. The copies continue if the caller is cancelled. */
   public void copyVersion(ByteString record) throws IOException, InterruptedException {
     List<Future<?>> copies = new ArrayList<>();
-    for (BlobRef file : StoredFiles.listReplayFiles(record)) {
+    for (BlobRef file : StoredFiles.listUnderivedFiles(record)) {
       copies.add(
           Futures.startTask(
               () -> {

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.rpc;
 
+import io.grpc.Context;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
@@ -70,6 +71,7 @@ public final class OperatorHandlers {
     authorizer.requireOperatorAtLeader();
     authorizer.requireConfirmedTerm();
     ModelPublisher.Call call = publisher.openCall(Callers.getCaller().id());
+    Context.current().addListener(_ -> call.close(), Runnable::run);
     ((ServerCallStreamObserver<PublishReply>) response).setOnCancelHandler(() -> {});
     return new StreamObserver<>() {
       @Override

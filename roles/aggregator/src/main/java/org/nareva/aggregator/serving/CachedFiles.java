@@ -1,5 +1,6 @@
 package org.nareva.aggregator.serving;
 
+import java.io.InterruptedIOException;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
@@ -37,7 +38,10 @@ public final class CachedFiles implements FileSource {
     void copyFile(BlobRef file, OutputStream output) throws IOException, InterruptedException;
   }
 
-  public static final long DEFAULT_CAPACITY = 1L << 30;
+  private static final long MIN_CAPACITY = 1L << 30;
+
+  /** The weights of three versions, their optimizer states, and the deltas that are retained. */
+  private static final int CAPACITY_PER_VALUE = 20;
 
   /** Smaller files have their own queue, so that a version's description waits for no weights. */
   private static final long LARGE_FILE_SIZE = 4 << 20;
@@ -66,6 +70,10 @@ public final class CachedFiles implements FileSource {
     this.origin = origin;
   }
 
+  public static long computeCapacity(int dimension) {
+    return Math.max(MIN_CAPACITY, (long) CAPACITY_PER_VALUE * dimension);
+  }
+
   @Override
   public FileLease leaseFile(BlobRef file) throws IOException, InterruptedException {
     BlobId id = Blobs.toId(file);
@@ -92,14 +100,43 @@ public final class CachedFiles implements FileSource {
     }
   }
 
-  /** Returns the cached copy of {@code file}, if it is intact. Does not use the origin. */
+  /** Pins the cached copy of {@code file}, if it is intact. Does not use the origin. */
   public Optional<FileLease> findFile(BlobRef file) throws IOException {
     BlobId id = Blobs.toId(file);
     awaitStore(id);
     try (FileLease lease = cache.addLease(getName(id))) {
       return verifier.isIntact(lease.path(), id)
-          ? Optional.of(cache.addLease(getName(id)))
+          ? Optional.of(cache.pinFile(getName(id)))
           : Optional.empty();
+    }
+  }
+
+  /** Returns an unused path for {@link #adoptFile}. The caller deletes what it does not adopt. */
+  public Path createTemporaryPath() throws IOException {
+    return cache.createTemporaryPath();
+  }
+
+  /** Moves {@code temporary}, whose hash the caller has computed, into the cache, and pins it. */
+  public FileLease adoptFile(BlobRef file, Path temporary) throws IOException {
+    BlobId id = Blobs.toId(file);
+    verifier.recordVerification(temporary, id);
+    try (var _ = cache.pinFile(getName(id))) {
+      cache.installFile(getName(id), temporary);
+      return cache.pinFile(getName(id));
+    }
+  }
+
+  /** Obtains {@code file} from {@code source} on the caller's thread, and pins it. */
+  public FileLease storeFile(BlobRef file, Origin source) throws IOException {
+    Path temporary = createTemporaryPath();
+    try {
+      copyVerified(Blobs.toId(file), source, temporary);
+      return adoptFile(file, temporary);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the derivation of a file was interrupted");
+    } finally {
+      Files.deleteIfExists(temporary);
     }
   }
 

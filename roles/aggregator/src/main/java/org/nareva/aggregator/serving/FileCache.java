@@ -1,5 +1,7 @@
 package org.nareva.aggregator.serving;
 
+import java.util.Comparator;
+import java.util.UUID;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.io.IOException;
@@ -43,6 +45,7 @@ public final class FileCache {
   private final SequencedMap<String, Long> sizes = new LinkedHashMap<>();
 
   private final Multiset<String> leasedNames = HashMultiset.create();
+  private final Multiset<String> pinnedNames = HashMultiset.create();
   private Set<String> retainedNames = Set.of();
   private long totalSize;
 
@@ -84,17 +87,33 @@ public final class FileCache {
   /** Stores the {@code size} bytes that {@code writer} writes to a temporary file. */
   public void storeFile(String name, long size, FileOperation writer)
       throws IOException, InterruptedException {
-    Files.createDirectories(directory);
+    Path temporary = createTemporaryPath();
     if (size > computeDiskLimit()) {
       throw new IOException("too little free disk space to cache a file of " + size + " bytes");
     }
-    Path temporary = Files.createTempFile(directory, ".", DurableFiles.TEMPORARY_SUFFIX);
     try {
       writer.run(temporary);
       installFile(name, temporary);
     } finally {
       Files.deleteIfExists(temporary);
     }
+  }
+
+  /** Returns an unused path, whose file the next start deletes. */
+  Path createTemporaryPath() throws IOException {
+    return Files.createDirectories(directory).resolve("." + UUID.randomUUID() + DurableFiles.TEMPORARY_SUFFIX);
+  }
+
+  /** As {@link #addLease}, but no limit evicts the file. Not for a reader, which may be slow. */
+  synchronized FileLease pinFile(String name) {
+    FileLease lease = addLease(name);
+    pinnedNames.add(name);
+    return new FileLease(lease.path(), () -> unpinFile(name));
+  }
+
+  private synchronized void unpinFile(String name) {
+    pinnedNames.remove(name);
+    removeLease(name);
   }
 
   /** Treats {@code names} as leased until the next call, and evicts every file without a lease. */
@@ -130,7 +149,7 @@ public final class FileCache {
     leasedNames.remove(name);
   }
 
-  private synchronized void installFile(String name, Path temporary) throws IOException {
+  synchronized void installFile(String name, Path temporary) throws IOException {
     // The rename replaces an earlier copy without truncating it, so its readers can finish.
     totalSize -= Objects.requireNonNullElse(sizes.remove(name), 0L);
     evictIdleFiles(maxIdleCount);
@@ -138,12 +157,10 @@ public final class FileCache {
     long retainedSize =
         retainedNames.stream().mapToLong(each -> sizes.getOrDefault(each, 0L)).sum();
     long limit = Math.min(capacity + 2 * retainedSize, computeDiskLimit());
-    while (totalSize + size > limit && !sizes.isEmpty()) {
-      evictFile(
-          sizes.keySet().stream()
-              .filter(candidate -> !isLeased(candidate))
-              .findFirst()
-              .orElse(sizes.sequencedKeySet().getFirst()));
+    for (String candidate : sizes.keySet().stream().filter(each -> !pinnedNames.contains(each)).sorted(Comparator.comparing(this::isLeased)).toList()) {
+      if (totalSize + size > limit) {
+        evictFile(candidate);
+      }
     }
     Files.move(temporary, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
     addEntry(name);

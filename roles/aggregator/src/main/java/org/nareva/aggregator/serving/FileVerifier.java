@@ -17,11 +17,12 @@ public final class FileVerifier {
   /** Damage by the disk itself changes no modification time. */
   private static final Duration VERIFICATION_VALIDITY = Duration.ofSeconds(10);
 
-  private final Map<BlobId, Boolean> recentChecks =
-      CacheBuilder.newBuilder()
-          .expireAfterWrite(VERIFICATION_VALIDITY)
-          .<BlobId, Boolean>build()
-          .asMap();
+  /** A large file stays valid longer, so that its checks take about a hundredth of a core. */
+  private static final long VALIDITY_NANOS_PER_BYTE = 100;
+
+  /** The time of each file's last check. */
+  private final Map<BlobId, Long> checkNanos =
+      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(10)).<BlobId, Long>build().asMap();
 
   /** Returns false also for a missing or unreadable file, which the caller then replaces. */
   public boolean isIntact(Path path, BlobId id) {
@@ -38,7 +39,9 @@ public final class FileVerifier {
   /** Does not read the file's content. */
   public boolean isRecentlyVerified(Path path, BlobId id) {
     try {
-      return recentChecks.containsKey(id) && Files.getLastModifiedTime(path).equals(VERIFIED_TIME);
+      Long nanos = checkNanos.get(id);
+      long validityNanos = Math.max(VERIFICATION_VALIDITY.toNanos(), VALIDITY_NANOS_PER_BYTE * id.size());
+      return nanos != null && System.nanoTime() - nanos < validityNanos && Files.getLastModifiedTime(path).equals(VERIFIED_TIME);
     } catch (IOException _) {
       return false;
     }
@@ -46,6 +49,6 @@ public final class FileVerifier {
 
   public void recordVerification(Path path, BlobId id) throws IOException {
     Files.setLastModifiedTime(path, VERIFIED_TIME);
-    recentChecks.put(id, true);
+    checkNanos.put(id, System.nanoTime());
   }
 }

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.signing;
 
+import org.nareva.tensors.TensorFile;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -170,7 +171,7 @@ public final class RecordValidator {
   private boolean matchesRiskCalibration(Version copy, Version original) throws IOException {
     if (copy.getOrigin() == Version.Origin.REPUBLISHED && original.getRiskCalibration().isEmpty()) {
       return VersionModels.matchesRiskCalibration(
-          copy, Safetensors.readFloats(files.getFile(copy.getWeights())));
+          copy, TensorFile.readInfo(files.getFile(copy.getWeights())));
     }
     return copy.getRiskCalibration().equals(original.getRiskCalibration());
   }

@@ -55,6 +55,7 @@ public final class Derivations {
     return selectPresentFiles(
         version.getWeights(),
         version.getTrainingCopy(),
+        version.getDelta(),
         version.getOptimizerState(),
         version.getAggregate());
   }

@@ -132,6 +132,9 @@ public final class RecoveryPolicy {
             .setWeights(base.getWeights())
             .setRiskCalibration(base.getRiskCalibration())
             .setOptimizerState(base.getOptimizerState());
+    if (base.hasDelta()) {
+      version.setDelta(base.getDelta());
+    }
     if (base.hasTrainingCopy()) {
       version.setTrainingCopy(base.getTrainingCopy());
     }

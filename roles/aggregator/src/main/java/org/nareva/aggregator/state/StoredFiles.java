@@ -17,7 +17,7 @@ import org.nareva.protocol.v1.Version;
 public final class StoredFiles {
   private static final int MAX_CHECKPOINT_INTERVAL = 32;
 
-  /** The total size of the aggregates between two checkpoints, which bounds a replay's time. */
+  /** The total size of the aggregates between two checkpoints, which bounds a replay on the heap. */
   private static final long MAX_REPLAY_SIZE = 512L << 20;
 
   private StoredFiles() {}
@@ -34,19 +34,30 @@ public final class StoredFiles {
     return files;
   }
 
-  /**
-   * Returns the files of {@code record} that are not derived, and a checkpoint's optimizer state.
-   */
+  /** Returns the files of {@code record} that are not derived. Those of all versions suffice. */
+  public static List<BlobRef> listUnderivedFiles(ByteString record) {
+    List<BlobRef> files = new ArrayList<>(RecordChains.getFiles(record));
+    files.removeAll(Derivations.getDerivedFiles(Rounds.parseVersion(record)));
+    return files;
+  }
+
+  /** Adds a checkpoint's files to {@link #listUnderivedFiles}. They only shorten a replay. */
   public static List<BlobRef> listReplayFiles(ByteString record) {
     Version version = Rounds.parseVersion(record);
-    List<BlobRef> files = new ArrayList<>(RecordChains.getFiles(record));
-    if (files.removeAll(Derivations.getDerivedFiles(version))) {
-      long interval = MAX_REPLAY_SIZE / Math.max(1, version.getAggregate().getSize());
-      if (version.getNumber() % Math.clamp(interval, 1, MAX_CHECKPOINT_INTERVAL) == 0) {
-        files.add(version.getOptimizerState());
+    List<BlobRef> files = listUnderivedFiles(record);
+    if (version.hasPackedAggregate() && version.getNumber() % getCheckpointInterval(version) == 0) {
+      files.add(version.getOptimizerState());
+      if (version.hasDelta()) {
+        files.add(version.getWeights());
       }
     }
     return files;
+  }
+
+  private static int getCheckpointInterval(Version version) {
+    return version.hasDelta()
+        ? MAX_CHECKPOINT_INTERVAL
+        : Math.clamp(MAX_REPLAY_SIZE / Math.max(1, version.getAggregate().getSize()), 1, MAX_CHECKPOINT_INTERVAL);
   }
 
   /** Returns the rosters, and a region's copies of versions' files. */

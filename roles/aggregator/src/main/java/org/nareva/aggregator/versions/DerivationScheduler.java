@@ -1,5 +1,6 @@
 package org.nareva.aggregator.versions;
 
+import java.util.ArrayList;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -28,6 +29,9 @@ public final class DerivationScheduler implements AutoCloseable {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration SUMMARY_POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+
+  /** More deltas than this are larger than the weights, so a site downloads those instead. */
+  private static final int RETAINED_DELTA_COUNT = 13;
 
   private final LocalReplica replica;
   private final VersionDeriver deriver;
@@ -91,13 +95,13 @@ public final class DerivationScheduler implements AutoCloseable {
       deriver.parseManifest(Rounds.createManifest(round), replica.getRoster());
     } else {
       int latestNumber = state.getVersionsCount() - 1;
-      deriver.loadState(state, latestNumber);
-      warmUp.startOnce(() -> deriver.derivedFiles.readState(state, latestNumber));
+      boolean isOnHeap = deriver.derivedFiles.prepareStep(state);
+      warmUp.startOnce(isOnHeap ? () -> deriver.derivedFiles.readState(state, latestNumber) : null);
     }
     return stored.size() < accepted.size() ? SUMMARY_POLL_INTERVAL : IDLE_TIMEOUT;
   }
 
-  /** Keeps the files that the next round needs, and the previous weights for readers that lag. */
+  /** Keeps the files that the next round needs, and those for readers and sites that lag. */
   private void cacheLatestVersion(GroupState state) throws IOException, InterruptedException {
     int count = state.getVersionsCount();
     if (count < 2 || state.getVersions(count - 1).equals(cachedRecord)) {
@@ -105,11 +109,11 @@ public final class DerivationScheduler implements AutoCloseable {
     }
     List<BlobRef> files = Derivations.getDerivedModelFiles(Rounds.getLatestVersion(state));
     CachedFiles cache = deriver.derivedFiles.cache;
-    cache.retainFiles(
-        Stream.concat(
-                files.stream(),
-                Stream.of(Rounds.parseVersion(state.getVersions(count - 2)).getWeights()))
-            .toList());
+    List<BlobRef> retainedFiles = new ArrayList<>(files);
+    retainedFiles.add(Rounds.parseVersion(state.getVersions(count - 2)).getWeights());
+    state.getVersionsList().subList(Math.max(0, count - RETAINED_DELTA_COUNT), count).stream()
+        .map(Rounds::parseVersion).filter(Version::hasDelta).forEach(version -> retainedFiles.add(version.getDelta()));
+    cache.retainFiles(retainedFiles);
     for (BlobRef file : files) {
       cache.leaseFile(file).close();
     }

@@ -1,5 +1,10 @@
 package org.nareva.aggregator.versions;
 
+import org.nareva.derivation.ServerStep;
+import org.nareva.documents.RoundSpec;
+import org.nareva.config.Settings;
+import org.jspecify.annotations.Nullable;
+import org.nareva.tensors.TensorFile;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
@@ -39,8 +44,12 @@ final class DerivedFiles {
   /** Reading and decoding a version's inputs takes longer than its step. */
   private static final int READ_AHEAD_COUNT = 2;
 
+  private record LoadedState(BlobRef file, FloatTensors tensors) {}
+
   final CachedFiles cache;
   private final LocalReplica replica;
+  private final DeltaModels deltaModels;
+  private @Nullable LoadedState loadedState;
 
   /** The rest of the heap is for the round and for repairs. */
   private final ReplayBudget readerBudget = new ReplayBudget(Runtime.getRuntime().maxMemory() / 3);
@@ -50,9 +59,68 @@ final class DerivedFiles {
     cache =
         new CachedFiles(
             replica.config.getDataDirectory().resolve("cache/files"),
-            CachedFiles.DEFAULT_CAPACITY,
+            CachedFiles.computeCapacity(replica.getRoster().getSettings().dimension()),
             MAX_IDLE_FILE_COUNT,
             this::copyForReader);
+    deltaModels = new DeltaModels(replica, cache, this::copyFile);
+  }
+
+  /**
+   * Loads or verifies the latest version's model, ahead of the step from it.
+   *
+   * @return whether that step is on the heap
+   */
+  boolean prepareStep(GroupState state) throws IOException {
+    int number = state.getVersionsCount() - 1;
+    Settings settings = replica.getRoster().getSettings();
+    if (producesDelta(state, number, settings, RoundSpec.selectMechanism(settings))) {
+      deltaModels.prepareStep(state);
+      return false;
+    }
+    var _ = loadState(state, number);
+    return true;
+  }
+
+  /** Runs the server step, sets the model fields of {@code version}, and starts to cache its files. */
+  void deriveModel(GroupState state, RoundInputs inputs, Version.Builder version) throws IOException, InterruptedException {
+    int number = (int) version.getNumber();
+    int mechanism = inputs.manifest().getSpec().getMessage().getMechanism();
+    if (producesDelta(state, number - 1, inputs.roster().getSettings(), mechanism)) {
+      version.mergeFrom(deltaModels.deriveModel(state, number, inputs));
+      return;
+    }
+    var model = new VersionFiles();
+    model.addModel(inputs.applyStep(takeState(state, number - 1)), version);
+    model.awaitHashes(version).forEach((file, content) -> cache.startStore(file, content, VersionFiles.THREADS));
+  }
+
+  /** Every state of a run has the same optimizer, so the nearest one decides. */
+  private synchronized boolean producesDelta(GroupState state, int previousNumber, Settings settings, int mechanism) throws IOException {
+    Version previous = Rounds.parseVersion(state.getVersions(previousNumber));
+    if (previous.hasDelta()) {
+      return true;
+    }
+    if (loadedState != null && loadedState.file().equals(previous.getOptimizerState())) {
+      return ServerStep.producesDelta(settings, mechanism, loadedState.tensors());
+    }
+    try (FileLease base = findBase(state, previousNumber, new ArrayDeque<>())) {
+      return ServerStep.producesDelta(settings, mechanism, TensorFile.readInfo(base.path()));
+    }
+  }
+
+  private synchronized FloatTensors loadState(GroupState state, int number) throws IOException {
+    BlobRef file = Rounds.parseVersion(state.getVersions(number)).getOptimizerState();
+    if (loadedState == null || !loadedState.file().equals(file)) {
+      loadedState = new LoadedState(file, readState(state, number));
+    }
+    return loadedState.tensors();
+  }
+
+  /** The server step overwrites the state. */
+  private synchronized FloatTensors takeState(GroupState state, int number) throws IOException {
+    FloatTensors tensors = loadState(state, number);
+    loadedState = null;
+    return tensors;
   }
 
   /** Writes {@code file} on the caller's thread. The caller checks the hash. */
@@ -66,6 +134,10 @@ final class DerivedFiles {
     }
     GroupState state = replica.getState();
     Version version = getDerivingVersion(state, file);
+    if (version.hasDelta() && !file.equals(version.getAggregate())) {
+      deltaModels.copyFile(state, version, file, output);
+      return;
+    }
     RoundInputs inputs = RoundInputs.readFiles(replica, version);
     if (file.equals(version.getAggregate())) {
       inputs.writeAggregate(output);

@@ -1,5 +1,10 @@
 package org.nareva.aggregator.versions;
 
+import java.util.Objects;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.Files;
+import org.nareva.tensors.TensorFile;
+import org.nareva.tensors.TensorInfo;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -68,26 +73,55 @@ public final class ModelPublisher {
     return new Call(operatorId);
   }
 
-  /** One attempt. It holds at most one model's file in memory. */
-  public final class Call {
+  /** One attempt. It writes the model to a temporary file. */
+  public final class Call implements AutoCloseable {
     private final String operatorId;
     private @Nullable PublishRequest request;
-    private ByteString file = ByteString.EMPTY;
+    private @Nullable Path file;
+    private long fileSize;
+    private boolean closed;
 
     private Call(String operatorId) {
       this.operatorId = operatorId;
     }
 
-    public void receiveChunk(PublishChunk chunk) {
+    public synchronized void receiveChunk(PublishChunk chunk) {
       if (request == null) {
         request = validateRequest(chunk.getRequest());
       } else if (!chunk.getData().isEmpty()
-          && chunk.getData().size() <= request.getFile().getSize() - file.size()) {
-        file = file.concat(chunk.getData());
+          && chunk.getData().size() <= request.getFile().getSize() - fileSize) {
+        appendData(chunk.getData());
       } else {
         throw new RefusedException(Reason.MALFORMED, "a chunk is empty or exceeds the file's size");
       }
       leaseEndNanos = System.nanoTime() + LEASE.toNanos();
+    }
+
+    private void appendData(ByteString data) {
+      if (closed) {
+        return;
+      }
+      try {
+        if (file == null) {
+          file = deriver.derivedFiles.cache.createTemporaryPath();
+        }
+        Files.write(file, data.toByteArray(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        fileSize += data.size();
+      } catch (IOException e) {
+        throw LocalReplica.convertToRefusal(e);
+      }
+    }
+
+    @Override
+    public synchronized void close() {
+      closed = true;
+      try {
+        if (file != null) {
+          Files.deleteIfExists(file);
+        }
+      } catch (IOException _) {
+        // The next start deletes it.
+      }
     }
 
     public PublishReply finish() throws IOException, InterruptedException {
@@ -100,7 +134,7 @@ public final class ModelPublisher {
         certifier.requireAvailable(state);
         validateApprovedVersion(state, request);
         ByteString previousHash = Hashes.compute(state.getVersionsList().getLast());
-        if ((request.hasFile() && file.isEmpty())
+        if ((request.hasFile() && file == null)
             || !OperatorApprovals.getPreviousHash(request.getApproval()).equals(previousHash)) {
           return PublishReply.newBuilder().setPreviousHash(previousHash).build();
         }
@@ -122,7 +156,7 @@ public final class ModelPublisher {
       try {
         Version.Builder version =
             request.hasFile()
-                ? prepareSupplied(state, request, file)
+                ? prepareSupplied(state, request, Objects.requireNonNull(file))
                 : prepareRepublished(state, request);
         versionWriter.savePublished(
             state,
@@ -182,30 +216,33 @@ public final class ModelPublisher {
     }
   }
 
-  private Version.Builder prepareSupplied(GroupState state, PublishRequest request, ByteString file)
+  private Version.Builder prepareSupplied(GroupState state, PublishRequest request, Path file)
       throws IOException, InterruptedException {
-    if (!Hashes.compute(file).equals(request.getFile().getHash())) {
+    if (!Blobs.toRef(BlobId.compute(file)).equals(request.getFile())) {
       throw new RefusedException(Reason.HASH_MISMATCH, "the file does not have the request's hash");
     }
-    FloatTensors model;
-    try {
-      model = ModelFile.requireFinite(Safetensors.readFloats(file.newInput(), file.size()));
+    try (TensorFile model = TensorFile.open(file)) {
+      model.requireFinite();
       replica.getRoster().getSettings().requirePublishable(model);
     } catch (InvalidTensorFileException e) {
       throw new RefusedException(Reason.INVALID_MODEL, String.valueOf(e.getMessage()));
     }
-    checkLayout(state, request, model);
-    return versionWriter.putSupplied(model).setOrigin(Version.Origin.SUPPLIED);
+    checkLayout(state, request, TensorFile.readInfo(file));
+    return versionWriter.putSupplied(file).setOrigin(Version.Origin.SUPPLIED);
   }
 
   private Version.Builder prepareRepublished(GroupState state, PublishRequest request)
       throws IOException, InterruptedException {
     Version earlier = Rounds.parseVersion(state.getVersions((int) request.getRepublishedVersion()));
-    FloatTensors weights = Safetensors.readFloats(obtainFile(earlier.getWeights()));
+    TensorInfo weights = TensorFile.readInfo(obtainFile(earlier.getWeights()));
     checkLayout(state, request, weights);
     // Repairs this replica's copy, from which the others get theirs if they lack one.
     var _ = obtainFile(earlier.getOptimizerState());
     Version.Builder version = versionWriter.createVersion();
+    if (earlier.hasDelta()) {
+      var _ = obtainFile(earlier.getDelta());
+      version.setDelta(earlier.getDelta());
+    }
     if (earlier.hasTrainingCopy()) {
       var _ = obtainFile(earlier.getTrainingCopy());
       version.setTrainingCopy(earlier.getTrainingCopy());
@@ -219,7 +256,7 @@ public final class ModelPublisher {
   }
 
   /** Sites decline a layout that their trainers do not expect, which stops training. */
-  private void checkLayout(GroupState state, PublishRequest request, FloatTensors model)
+  private void checkLayout(GroupState state, PublishRequest request, TensorInfo model)
       throws IOException, InterruptedException {
     TensorLayout layout = model.layout();
     if (layout.getValueCount() != getDimension()) {
@@ -242,7 +279,7 @@ public final class ModelPublisher {
     }
   }
 
-  private static Optional<String> findLayoutChange(Path previous, FloatTensors model)
+  private static Optional<String> findLayoutChange(Path previous, TensorInfo model)
       throws IOException {
     try {
       TensorNames previousNames = TensorNames.readFile(previous);

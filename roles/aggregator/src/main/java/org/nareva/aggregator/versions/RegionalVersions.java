@@ -114,7 +114,7 @@ public final class RegionalVersions implements VersionSource {
   public FileSource openFileSource() throws IOException {
     return new CachedFiles(
         replica.config.getDataDirectory().resolve("cache/files"),
-        CachedFiles.DEFAULT_CAPACITY,
+        CachedFiles.computeCapacity(replica.getRoster().getSettings().dimension()),
         Integer.MAX_VALUE,
         this::copyPublishedFile);
   }

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.versions;
 
+import org.nareva.tensors.IntSource;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -39,9 +40,13 @@ record RoundInputs(Roster roster, RoundManifest manifest, int[] aggregate) {
         roster, manifest, PayloadFormat.readAggregate(aggregateFile, manifest.getSpec()));
   }
 
+  ServerStep createStep() {
+    return ServerStep.create(roster, manifest.getSpec(), IntSource.wrap(aggregate), manifest.getHeaders());
+  }
+
   /** Overwrites the values of {@code previousState}. */
   Checkpoint applyStep(FloatTensors previousState) throws IOException {
-    return ServerStep.create(roster, manifest.getSpec(), aggregate, manifest.getHeaders())
+    return createStep()
         .apply(previousState)
         .withDescription(ModelDescriptions.create(roster, Privacy.NOISED));
   }

@@ -56,15 +56,12 @@ public final class VersionDeriver {
   private record Derivation(
       Version version, Future<?> signatureCheck, List<Future<BlobId>> inputWrites) {}
 
-  private record LoadedState(BlobRef file, FloatTensors tensors) {}
-
   final DerivedFiles derivedFiles;
   final SummaryTotal total;
   private final LocalReplica replica;
   private final ResultCache<Key, Derivation> derivations =
       new ResultCache<>(MAX_CACHED_VERSION_COUNT);
   private final ResultCache<List<ByteString>, RoundManifest> manifests = new ResultCache<>(1);
-  private @Nullable LoadedState loadedState;
 
   public VersionDeriver(LocalReplica replica) throws IOException {
     this.replica = replica;
@@ -167,20 +164,8 @@ public final class VersionDeriver {
       var _ = replica.getPayloads().put(roster::writeTo);
     } else if (state.getVersionsCount() > 0
         && RecordChains.getFiles(state.getVersions(0)).contains(file)) {
-      var _ =
-          new VersionWriter(replica)
-              .putInitial(Rounds.parseVersion(state.getVersions(0)).getFormatVersion());
+      new VersionWriter(replica).restoreInitial(Rounds.parseVersion(state.getVersions(0)));
     }
-  }
-
-  /** Reads the optimizer state of version {@code number} ahead of the derivation that needs it. */
-  @CanIgnoreReturnValue
-  synchronized FloatTensors loadState(GroupState state, int number) throws IOException {
-    BlobRef file = Rounds.parseVersion(state.getVersions(number)).getOptimizerState();
-    if (loadedState == null || !loadedState.file().equals(file)) {
-      loadedState = new LoadedState(file, derivedFiles.readState(state, number));
-    }
-    return loadedState.tensors();
   }
 
   /** The key holders verify the headers' signatures, and RecordValidator checks their approvals. */
@@ -189,13 +174,6 @@ public final class VersionDeriver {
     return manifests.getOrCompute(
         List.of(Hashes.compute(manifest), roster.getHash()),
         () -> RoundManifest.verify(manifest, roster, _ -> true));
-  }
-
-  /** The server step overwrites the state. */
-  private synchronized FloatTensors takeState(GroupState state, int number) throws IOException {
-    FloatTensors tensors = loadState(state, number);
-    loadedState = null;
-    return tensors;
   }
 
   private Derivation computeDerivation(
@@ -235,18 +213,14 @@ public final class VersionDeriver {
 
     Version.Builder version =
         position.toBuilder().setSiteCount(round.manifest().getHeaders().size());
-    var model = new VersionFiles();
     try {
-      model.addModel(round.applyStep(takeState(state, (int) position.getNumber() - 1)), version);
+      derivedFiles.deriveModel(state, round, version);
     } finally {
       // A wrong aggregate can also make the step fail.
       requireIntegrity(
           TaskFailures.awaitResult(isValid),
           "the total of the summaries fails the fingerprint or the norm check");
     }
-    model
-        .awaitHashes(version)
-        .forEach((file, content) -> derivedFiles.cache.startStore(file, content, THREADS));
     var _ = inputs.awaitHashes(version);
     return new Derivation(version.build(), signatureCheck, inputWrites);
   }

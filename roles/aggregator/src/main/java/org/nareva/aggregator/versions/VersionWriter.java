@@ -1,5 +1,13 @@
 package org.nareva.aggregator.versions;
 
+import org.nareva.model.hospital.RiskCalibration;
+import org.nareva.model.ModelFile;
+import org.nareva.derivation.SuppliedModel;
+import org.nareva.derivation.VersionModels;
+import org.nareva.config.InitialModel;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.nareva.tensors.TensorFile;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
@@ -44,20 +52,20 @@ public final class VersionWriter {
     this.replica = replica;
   }
 
-  /** Stores the model files of version 0 again, as a record of {@code formatVersion} has them. */
-  Version putInitial(int formatVersion) throws IOException, InterruptedException {
-    Settings settings = replica.getRoster().getSettings();
-    Checkpoint initial =
-        replica
-            .config
-            .readInitialModel()
-            .map(ServerOptimizer::createInitial)
-            .orElseGet(settings::createBuiltInModel);
-    return putModel(formatVersion == 1 ? initial : describeAsPublic(initial)).build();
+  /** Stores the model files of version 0 again, as its record {@code initial} has them. */
+  void restoreInitial(Version initial) throws IOException, InterruptedException {
+    var _ = putInitial(/* isDescribed= */ initial.getFormatVersion() > 1, VersionModels.hasEmptyState(initial));
+  }
+
+  private Version.Builder putInitial(boolean isDescribed, boolean usesDeltas) throws IOException, InterruptedException {
+    Optional<InitialModel> supplied = replica.config.readInitialModel();
+    return supplied.isPresent()
+        ? putSupplied(supplied.get().file(), isDescribed, usesDeltas)
+        : putModel(replica.getRoster().getSettings().createBuiltInModel(), isDescribed);
   }
 
   public void saveInitial() throws IOException, InterruptedException {
-    Version version = putInitial(Versions.FORMAT_VERSION);
+    Version version = putInitial(/* isDescribed= */ true, usesDeltas()).build();
     Initialize.Builder initialize =
         Initialize.newBuilder()
             .setVersion(version.toByteString())
@@ -127,13 +135,30 @@ public final class VersionWriter {
   }
 
   /** Stores the weights and the optimizer state of a run that starts from {@code model}. */
-  public Version.Builder putSupplied(FloatTensors model) throws IOException, InterruptedException {
-    Checkpoint initial = ServerOptimizer.createInitial(model);
-    return putModel(ModelDescription.isAttached(model) ? describeAsPublic(initial) : initial);
+  Version.Builder putSupplied(Path model) throws IOException, InterruptedException {
+    return putSupplied(model, ModelDescription.isAttached(TensorFile.readInfo(model)), usesDeltas());
   }
 
-  private Checkpoint describeAsPublic(Checkpoint initial) {
-    return initial.withDescription(ModelDescriptions.create(replica.getRoster(), Privacy.PUBLIC));
+  private Version.Builder putSupplied(Path file, boolean isDescribed, boolean usesDeltas) throws IOException, InterruptedException {
+    if (!usesDeltas) {
+      return putModel(ServerOptimizer.createInitial(Safetensors.readFloats(file)), isDescribed);
+    }
+    try (TensorFile model = TensorFile.open(file)) {
+      ModelDescription description = isDescribed ? describeAsPublic() : null;
+      BlobId weights = replica.getPayloads().put(output -> ModelFile.writeCanonical(output, model, description));
+      return createVersion()
+          .setWeights(Blobs.toRef(weights))
+          .setOptimizerState(Blobs.toRef(replica.getPayloads().put(SuppliedModel::writeEmptyState)))
+          .setRiskCalibration(RiskCalibration.fromWeights(ServerOptimizer.inheritInfo(model)).getLabel());
+    }
+  }
+
+  private boolean usesDeltas() {
+    return SuppliedModel.usesDeltas(replica.getRoster().getSettings());
+  }
+
+  private ModelDescription describeAsPublic() {
+    return ModelDescriptions.create(replica.getRoster(), Privacy.PUBLIC);
   }
 
   Version.Builder createVersion() {
@@ -143,10 +168,10 @@ public final class VersionWriter {
         .setRoster(Rosters.getActive(replica.getState()).getFile());
   }
 
-  private Version.Builder putModel(Checkpoint checkpoint) throws IOException, InterruptedException {
+  private Version.Builder putModel(Checkpoint checkpoint, boolean isDescribed) throws IOException, InterruptedException {
     Version.Builder version = createVersion();
     var files = new VersionFiles();
-    files.addModel(checkpoint, version);
+    files.addModel(isDescribed ? checkpoint.withDescription(describeAsPublic()) : checkpoint, version);
     for (Future<BlobId> write : files.startWrites(replica.getPayloads())) {
       var _ = TaskFailures.awaitResult(write);
     }

@@ -1,5 +1,7 @@
 package org.nareva.site.training;
 
+import org.nareva.config.InitialModel;
+import java.util.Optional;
 import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -240,9 +242,8 @@ public final class TrainerTrial {
     int dimension = config.getRoster().getSettings().dimension();
     Path file = config.getTrainer().map(TrainerConfig::trialModel).orElse(null);
     if (file == null) {
-      return config
-          .readInitialModel()
-          .orElseGet(() -> ModelFile.createTensors(new float[dimension]));
+      Optional<InitialModel> initial = config.readInitialModel();
+      return initial.isPresent() ? initial.get().readValues() : ModelFile.createTensors(new float[dimension]);
     }
     FloatTensors model = ModelFile.readFinite(file);
     if (model.values().length != dimension) {

@@ -57,6 +57,9 @@ final class DiskScanner {
     // A checkpoint is derived from the inputs, and may be stored after the version is served.
     if (record.hasPackedAggregate() && isCheckpoint(record)) {
       files.add(record.getOptimizerState());
+      if (record.hasDelta()) {
+        files.add(record.getWeights());
+      }
     }
     List<Artifact> artifacts = listArtifacts(files);
     var version = new SavedVersion(number, record.getRound(), artifacts);
@@ -76,7 +79,7 @@ final class DiskScanner {
   }
 
   private static boolean isCheckpoint(Version record) {
-    long interval = MAX_REPLAY_BYTES / Math.max(1, record.getAggregate().getSize());
+    long interval = record.hasDelta() ? MAX_CHECKPOINT_INTERVAL : MAX_REPLAY_BYTES / Math.max(1, record.getAggregate().getSize());
     return record.getNumber() % Math.clamp(interval, 1, MAX_CHECKPOINT_INTERVAL) == 0;
   }
 

@@ -1,0 +1,44 @@
+package org.nareva.tensors;
+
+import java.io.IOException;
+
+/** Integers with random access, which may be larger than the heap. Thread-safe. */
+public interface IntSource {
+  int getLength();
+
+  /** Copies the {@code count} values from index {@code start} to {@code target[offset]}. */
+  void read(int start, int[] target, int offset, int count) throws IOException;
+
+  /** Does not copy {@code values}. */
+  static IntSource wrap(int[] values) {
+    return new IntSource() {
+      @Override
+      public int getLength() {
+        return values.length;
+      }
+
+      @Override
+      public void read(int start, int[] target, int offset, int count) {
+        System.arraycopy(values, start, target, offset, count);
+      }
+
+      @Override
+      public int[] toArray() {
+        return values;
+      }
+    };
+  }
+
+  default int getValue(int index) throws IOException {
+    int[] value = new int[1];
+    read(index, value, 0, 1);
+    return value[0];
+  }
+
+  /** Returns all values on the heap. The caller must not modify them. */
+  default int[] toArray() throws IOException {
+    int[] values = new int[getLength()];
+    read(0, values, 0, values.length);
+    return values;
+  }
+}
