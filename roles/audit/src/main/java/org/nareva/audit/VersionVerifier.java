@@ -1,5 +1,6 @@
 package org.nareva.audit;
 
+import org.nareva.storage.DurableFiles;
 import org.nareva.derivation.DeltaOptimizer.ModelPaths;
 import org.nareva.tensors.IntSource;
 import org.nareva.tensors.TensorFile;
@@ -170,15 +171,14 @@ final class VersionVerifier {
             ? TaskFailures.awaitResult(previous.recomputedState())
             : Optional.empty();
     // The predecessor's verifier may have found its model lost, although its inputs are served.
-    if (!previous.isLost()
+    boolean hasBase = !previous.isLost()
         && (state.isPresent()
             || Files.exists(history.getFile(number - 1, Artifact.OPTIMIZER_STATE))
-            || !history.isRecordedAsLost(number - 1))) {
-      if (producesDelta(step, state)) {
-        verifyDeltaStep(step, roster, previous.version(), state);
-      } else {
-        verifyStep(step, roster, state);
-      }
+            || !history.isRecordedAsLost(number - 1));
+    if (hasBase && !producesDelta(step, state)) {
+      verifyStep(step, roster, state);
+    } else if (hasBase && obtainBaseWeights(previous.version())) {
+      verifyDeltaStep(step, roster, previous.version());
     } else if (published.isPacked()) {
       if (!history.downloadModel(version)) {
         return createResult(Kind.LOST, suppliedRoster, List.of());
@@ -192,16 +192,17 @@ final class VersionVerifier {
     return step.producesDelta(state.isPresent() ? state.get() : runCheck(Rule.MODEL, () -> TensorFile.readInfo(history.getFile(number - 1, Artifact.OPTIMIZER_STATE))));
   }
 
-  /** Leaves the recomputed model files for the next verifier. */
-  private void verifyDeltaStep(ServerStep step, Roster roster, Version previous, Optional<FloatTensors> state) throws IOException, InterruptedException {
-    ModelPaths base = getModelPaths(number - 1);
-    // The predecessor was recomputed on the heap, or only its optimizer state was downloaded.
-    if ((state.isPresent() || Files.notExists(base.weights())) && !history.downloadModel(previous)) {
-      return;
-    }
-    Path deltaFile = getFile(Artifact.WEIGHTS).resolveSibling(number + ".delta");
+  /** The predecessor may have been recomputed on the heap, or verified by an earlier audit. */
+  private boolean obtainBaseWeights(Version previous) throws IOException, InterruptedException {
+    return Files.exists(history.getFile(number - 1, Artifact.WEIGHTS)) || history.downloadModel(previous);
+  }
+
+  /** Leaves the model files of a packed version for the next verifier. */
+  private void verifyDeltaStep(ServerStep step, Roster roster, Version previous) throws IOException {
+    Path directory = Files.createDirectory(getFile(Artifact.WEIGHTS).resolveSibling(number + ".step"));
+    ModelPaths next = published.isPacked() ? getModelPaths(number) : new ModelPaths(directory.resolve("weights"), directory.resolve("state"));
     try {
-      Version derived = runCheck(Rule.MODEL, () -> step.applyDelta(previous, base, ModelDescriptions.create(roster, Privacy.NOISED), getModelPaths(number), deltaFile));
+      Version derived = runCheck(Rule.MODEL, () -> step.applyDelta(previous, getModelPaths(number - 1), ModelDescriptions.create(roster, Privacy.NOISED), next, directory.resolve("delta")));
       require(
           VersionModels.matchesDeltaStep(version, derived),
           number,
@@ -209,7 +210,7 @@ final class VersionVerifier {
           "the weights, the optimizer state or the delta are not the server step from version %d",
           number - 1);
     } finally {
-      Files.deleteIfExists(deltaFile);
+      DurableFiles.deleteRecursively(directory);
     }
   }
 

@@ -16,8 +16,8 @@ public sealed interface SiteAction {
   /**
    * Fetch {@code model}, then continue with {@link RoundProgress#withModel}.
    *
-   * @param weights the exact weights of the signed version whose training model is {@code model}.
-   *     An own trainer gets these instead, since a training copy is rounded.
+   * @param version the signed one whose training model is {@code model}. An own trainer gets its
+   *     exact weights, since a training copy is rounded.
    */
   record Download(BlobRef model, Version version) implements SiteAction {}
 

@@ -1,5 +1,6 @@
 package org.nareva.site;
 
+import org.nareva.documents.Versions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nareva.site.TestFederation.SITE_ID;
@@ -74,7 +75,7 @@ class SiteStateMachineTest {
     view =
         withBaseVersion(
             federation.signVersion(Version.newBuilder().setWeights(other).setTrainingCopy(model)));
-    assertThat(decideAction()).isEqualTo(new SiteAction.Download(model, other));
+    assertThat(decideAction()).isEqualTo(new SiteAction.Download(model, Versions.parse(view.getBaseVersion().getRecord())));
 
     view = withBaseVersion(federation.signVersion(Version.newBuilder().setWeights(other)));
     assertDeclined(Reason.INVALID_MODEL);
