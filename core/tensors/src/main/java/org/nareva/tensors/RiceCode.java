@@ -68,7 +68,7 @@ public final class RiceCode {
   }
 
   /** Returns the offset after the block. */
-  private static int encodeBlock(int[] values, int start, int end, byte[] bytes, int startOffset) {
+  public static int encodeBlock(int[] values, int start, int end, byte[] bytes, int startOffset) {
     int width = chooseWidth(values, start, end);
     int offset = startOffset;
     long bits = width;
@@ -100,7 +100,7 @@ public final class RiceCode {
   }
 
   /** Returns the offset after the block. */
-  private static int decodeBlock(
+  public static int decodeBlock(
       byte[] bytes, int offset, int size, int[] values, int start, int end) {
     int width = bytes[offset] & MAX_WIDTH;
     long position = (long) offset * Byte.SIZE + WIDTH_BITS;

@@ -1,5 +1,6 @@
 package org.nareva.derivation;
 
+import org.nareva.tensors.IntSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -165,7 +166,7 @@ class ReplayDeterminismTest {
         List<Header> headers =
             roster.getSites().stream().map(site -> header.setSiteId(site.id()).build()).toList();
         checkpoint =
-            ServerStep.create(roster, spec, aggregate, headers)
+            ServerStep.create(roster, spec, IntSource.wrap(aggregate), headers)
                 .apply(checkpoint.optimizerState())
                 .withDescription(ModelDescriptions.create(roster, Privacy.NOISED));
         Safetensors.writeInts(output, "aggregate", aggregate);

@@ -1,5 +1,6 @@
 package org.nareva.derivation;
 
+import org.nareva.tensors.IntSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -109,7 +110,7 @@ class ServerStepTest {
                       Header.newBuilder().setSiteId(site.id()).setTotalSpent(totalSpent).build())
               .toList();
       Checkpoint next =
-          ServerStep.create(roster, spec, new int[spec.getPaddedLength()], headers)
+          ServerStep.create(roster, spec, IntSource.wrap(new int[spec.getPaddedLength()]), headers)
               .apply(roster.getSettings().createBuiltInModel().optimizerState());
       areFinal.add(InterceptQuery.findIn(next.weights()).orElseThrow().share() == 1);
     }

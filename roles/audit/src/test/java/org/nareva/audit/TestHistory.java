@@ -1,5 +1,10 @@
 package org.nareva.audit;
 
+import org.nareva.model.ModelDescription.Privacy;
+import org.nareva.derivation.ModelDescriptions;
+import org.nareva.derivation.DeltaOptimizer.ModelPaths;
+import org.nareva.tensors.TensorFile;
+import org.nareva.tensors.IntSource;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -147,7 +152,7 @@ final class TestHistory {
     round.editApprovals.accept(approvals);
     putFile("roster", roster.toBytes().toByteArray());
     Version.Builder record =
-        applyStep(round, ServerStep.create(roster, spec, aggregate, SiteHeader.parseAll(headers)))
+        applyStep(round, ServerStep.create(roster, spec, IntSource.wrap(aggregate), SiteHeader.parseAll(headers)))
             .setRound(round.number)
             .setSiteCount(sites.size())
             .setAggregate(putInts("aggregate", aggregate))
@@ -202,13 +207,21 @@ final class TestHistory {
   }
 
   private Version.Builder applyStep(Round round, ServerStep step) throws IOException {
-    Checkpoint next = step.apply(getFile((versions.size() - 1) + ".optimizer_state"));
-    byte[] weights = encodeTensors(next.weights());
-    byte[] state = encodeTensors(next.optimizerState());
+    Path previousState = getFile((versions.size() - 1) + ".optimizer_state");
+    if (step.producesDelta(TensorFile.readInfo(previousState))) {
+      var paths = new ModelPaths(getFile("weights"), getFile("optimizer_state"));
+      Version derived = step.applyDelta(versions.getLast(), new ModelPaths(getFile((versions.size() - 1) + ".weights"), previousState), ModelDescriptions.create(round.roster, Privacy.NOISED), paths, getFile("delta"));
+      return createEditedRecord(round, Files.readAllBytes(paths.weights()), Files.readAllBytes(paths.optimizerState())).setDelta(derived.getDelta()).setRiskCalibration(derived.getRiskCalibration());
+    }
+    Checkpoint next = step.apply(previousState);
+    return createEditedRecord(round, encodeTensors(next.weights()), encodeTensors(next.optimizerState()))
+        .setRiskCalibration(RiskCalibration.fromWeights(next.weights()).getLabel());
+  }
+
+  private Version.Builder createEditedRecord(Round round, byte[] weights, byte[] state) throws IOException {
     round.editWeights.accept(weights);
     round.editOptimizerState.accept(state);
-    return createRecord(weights, state)
-        .setRiskCalibration(RiskCalibration.fromWeights(next.weights()).getLabel());
+    return createRecord(weights, state);
   }
 
   private Version.Builder createRecord(byte[] weights, byte[] state) throws IOException {
