@@ -1,5 +1,9 @@
 package org.nareva.aggregator;
 
+import org.nareva.model.ModelFile;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -144,12 +148,15 @@ public final class ScriptedLeader {
     GroupState state = getState();
     float[] weights = new float[replica.getRoster().getSettings().dimension()];
     weights[1] = state.getVersionsCount();
+    Path file = replica.config.getDataDirectory().resolveSibling("supplied.safetensors");
+    try (OutputStream output = Files.newOutputStream(file)) {
+      ModelFile.write(output, weights);
+    }
     var writer = new VersionWriter(replica);
     Version.Builder version =
         writer
             .putSupplied(
-                new FloatTensors(
-                    TensorLayout.ofVector("weights", weights.length), weights, Map.of()))
+file)
             .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
             .setOrigin(Version.Origin.SUPPLIED)
             .setOperatorId(operator.getId())

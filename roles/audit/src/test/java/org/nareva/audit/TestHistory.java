@@ -122,7 +122,7 @@ final class TestHistory {
 
   void publishRound(Consumer<Round> edit) throws IOException {
     Round round =
-        new Round(federation.getRoster(), lastRound + 1, versions.getLast().getWeights().getHash());
+        new Round(federation.getRoster(), lastRound + 1, (versions.getLast().hasDelta() ? versions.getLast().getDelta() : versions.getLast().getWeights()).getHash());
     edit.accept(round);
     lastRound = round.number;
     Roster roster = round.roster;

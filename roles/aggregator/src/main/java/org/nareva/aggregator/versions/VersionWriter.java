@@ -135,7 +135,7 @@ public final class VersionWriter {
   }
 
   /** Stores the weights and the optimizer state of a run that starts from {@code model}. */
-  Version.Builder putSupplied(Path model) throws IOException, InterruptedException {
+  public Version.Builder putSupplied(Path model) throws IOException, InterruptedException {
     return putSupplied(model, ModelDescription.isAttached(TensorFile.readInfo(model)), usesDeltas());
   }
 
