@@ -1,15 +1,13 @@
 package org.nareva.aggregator;
 
-import org.nareva.model.ModelFile;
-import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.reflect.Field;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.signing.SummarySignatures;
@@ -32,6 +30,7 @@ import org.nareva.documents.PayloadFormat;
 import org.nareva.documents.PayloadKind;
 import org.nareva.documents.RoundSpec;
 import org.nareva.masking.Fingerprint;
+import org.nareva.model.ModelFile;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Offer;
@@ -39,7 +38,6 @@ import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.Version;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.Safetensors;
-import org.nareva.tensors.TensorLayout;
 
 /** Commits a test's commands through a running national leader, with that leader's keys. */
 public final class ScriptedLeader {
@@ -155,8 +153,7 @@ public final class ScriptedLeader {
     var writer = new VersionWriter(replica);
     Version.Builder version =
         writer
-            .putSupplied(
-file)
+            .putSupplied(file)
             .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
             .setOrigin(Version.Origin.SUPPLIED)
             .setOperatorId(operator.getId())

@@ -1,6 +1,5 @@
 package org.nareva.model;
 
-import org.nareva.tensors.TensorInfo;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.HashMap;
 import java.util.Map;
@@ -10,6 +9,7 @@ import org.nareva.records.RecordSchema;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.FrozenTensors;
 import org.nareva.tensors.InvalidTensorFileException;
+import org.nareva.tensors.TensorInfo;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;

@@ -1,19 +1,19 @@
 package org.nareva.model;
 
-import org.jspecify.annotations.Nullable;
-import org.nareva.tensors.FrozenTensors;
-import org.nareva.tensors.FloatSource;
-import org.nareva.tensors.TensorFile;
-import org.nareva.tensors.TensorInfo;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.nareva.records.EncodedRecord;
+import org.nareva.tensors.FloatSource;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.FrozenTensors;
 import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorFile;
+import org.nareva.tensors.TensorInfo;
 import org.nareva.tensors.TensorLayout;
 
 /** A model as a flat vector. {@link Safetensors} also gives its layout. */
@@ -51,26 +51,36 @@ public final class ModelFile {
     }
   }
 
-  /** Writes the weights of a version saved from {@code model}, as {@link ServerOptimizer#createInitial} has them. */
-  public static void writeCanonical(OutputStream output, TensorFile model, @Nullable ModelDescription description) throws IOException {
+  /**
+   * Writes the weights of a version saved from {@code model}, as {@link
+   * ServerOptimizer#createInitial} has them.
+   */
+  public static void writeCanonical(
+      OutputStream output, TensorFile model, @Nullable ModelDescription description)
+      throws IOException {
     TensorInfo info = ServerOptimizer.inheritInfo(model);
     // Adding 0.0 turns -0.0 into 0.0, and adding -0.0 changes nothing.
     float zero = info.metadata().containsKey(FrozenTensors.METADATA_KEY) ? -0f : 0f;
-    var values = new FloatSource() {
-      @Override
-      public int getLength() {
-        return model.getLength();
-      }
+    var values =
+        new FloatSource() {
+          @Override
+          public int getLength() {
+            return model.getLength();
+          }
 
-      @Override
-      public void read(int start, float[] target, int offset, int count) throws IOException {
-        model.read(start, target, offset, count);
-        for (int index = offset; index < offset + count; index++) {
-          target[index] += zero;
-        }
-      }
-    };
-    Safetensors.writeFloats(output, info.layout(), (description == null ? info : description.attachToInfo(info)).metadata(), values);
+          @Override
+          public void read(int start, float[] target, int offset, int count) throws IOException {
+            model.read(start, target, offset, count);
+            for (int index = offset; index < offset + count; index++) {
+              target[index] += zero;
+            }
+          }
+        };
+    Safetensors.writeFloats(
+        output,
+        info.layout(),
+        (description == null ? info : description.attachToInfo(info)).metadata(),
+        values);
   }
 
   /** Writes the readmission model's layout: one F32 tensor called "weights". */

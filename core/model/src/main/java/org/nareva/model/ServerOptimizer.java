@@ -1,6 +1,5 @@
 package org.nareva.model;
 
-import org.nareva.tensors.TensorInfo;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,11 +10,12 @@ import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.FrozenTensors;
 import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.MetadataNumbers;
+import org.nareva.tensors.TensorInfo;
 import org.nareva.tensors.TensorNames;
 
 /**
- * The server step that adds the mean update to the model. It serves averaging runs from the built-in
- * zeros, and replays the supplied models of formats 1 to 4, which had no deltas.
+ * The server step that adds the mean update to the model. It serves averaging runs from the
+ * built-in zeros, and replays the supplied models of formats 1 to 4, which had no deltas.
  *
  * <p>The state holds the running sum of all steps and the variance of the privacy noise in it. The
  * published weights are that sum, soft-thresholded in proportion to the noise, which removes most
@@ -157,7 +157,8 @@ public final class ServerOptimizer {
     return createMetadata(model, 0, 0);
   }
 
-  private static Map<String, String> createMetadata(TensorInfo source, double noiseVariance, double thresholdDeviations) {
+  private static Map<String, String> createMetadata(
+      TensorInfo source, double noiseVariance, double thresholdDeviations) {
     Map<String, String> metadata = new HashMap<>(inheritInfo(source).metadata());
     metadata.put(NOISE_VARIANCE, Double.toString(noiseVariance));
     metadata.put(THRESHOLD_DEVIATIONS, Double.toString(thresholdDeviations));

@@ -1,6 +1,5 @@
 package org.nareva.records;
 
-import org.nareva.tensors.TensorInfo;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -9,8 +8,8 @@ import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.nareva.tensors.Dimensions;
-import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.InvalidTensorFileException;
+import org.nareva.tensors.TensorInfo;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.json.JsonMapper;

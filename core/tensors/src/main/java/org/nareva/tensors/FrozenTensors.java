@@ -1,12 +1,12 @@
 package org.nareva.tensors;
 
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -41,11 +41,18 @@ public final class FrozenTensors {
     return indices;
   }
 
-  /** Zeroes the frozen ones of the values {@code [start, start + count)}, which are at {@code chunk[0]}. */
+  /**
+   * Zeroes the frozen ones of the values {@code [start, start + count)}, which are at {@code
+   * chunk[0]}.
+   */
   public void clearValues(float[] chunk, int start, int count) {
     int first = Objects.requireNonNullElse(endsByStart.floorKey(start), start);
-    endsByStart.subMap(first, start + count).forEach((from, end) ->
-        Arrays.fill(chunk, Math.max(0, from - start), Math.clamp((long) end - start, 0, count), 0));
+    endsByStart
+        .subMap(first, start + count)
+        .forEach(
+            (from, end) ->
+                Arrays.fill(
+                    chunk, Math.max(0, from - start), Math.clamp((long) end - start, 0, count), 0));
   }
 
   public static FrozenTensors parse(TensorInfo model) throws InvalidTensorFileException {
@@ -69,7 +76,10 @@ public final class FrozenTensors {
 
   /** Requires that {@code model} freezes all its running statistics, and not all its values. */
   public static void requireTrainable(TensorInfo model) throws InvalidTensorFileException {
-    int frozenCount = parse(model).endsByStart.entrySet().stream().mapToInt(range -> range.getValue() - range.getKey()).sum();
+    int frozenCount =
+        parse(model).endsByStart.entrySet().stream()
+            .mapToInt(range -> range.getValue() - range.getKey())
+            .sum();
     if (frozenCount == model.layout().getValueCount()) {
       throw new InvalidTensorFileException(
           "metadata " + METADATA_KEY + " names every tensor, so no round could change the model");

@@ -1,8 +1,7 @@
 package org.nareva.tensors;
 
-import java.util.List;
-import java.io.ByteArrayOutputStream;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -11,6 +10,7 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.nareva.tensors.SafetensorsHeader.Entry;
 import org.nareva.tensors.TensorLayout.Tensor;
@@ -137,9 +137,11 @@ public final class Safetensors {
   }
 
   /** Returns the bytes that precede the values in a file with one I8 tensor. */
-  public static byte[] createByteHeader(String name, List<Integer> shape, Map<String, String> metadata) throws IOException {
+  public static byte[] createByteHeader(
+      String name, List<Integer> shape, Map<String, String> metadata) throws IOException {
     var output = new ByteArrayOutputStream();
-    SafetensorsHeader.write(output, new TensorLayout(List.of(new Tensor(name, shape))), DataType.I8, metadata);
+    SafetensorsHeader.write(
+        output, new TensorLayout(List.of(new Tensor(name, shape))), DataType.I8, metadata);
     return output.toByteArray();
   }
 
@@ -166,8 +168,7 @@ public final class Safetensors {
     }
   }
 
-  static void decodeFloats(
-      DataType type, ByteBuffer chunk, float[] values, int start, int count) {
+  static void decodeFloats(DataType type, ByteBuffer chunk, float[] values, int start, int count) {
     if (type == DataType.F32) {
       chunk.asFloatBuffer().get(values, start, count);
       return;

@@ -9,8 +9,7 @@ public interface TensorInfo {
   Map<String, String> metadata();
 
   static TensorInfo of(TensorLayout layout, Map<String, String> metadata) {
-    record Info(TensorLayout layout, Map<String, String> metadata)
-        implements TensorInfo {}
+    record Info(TensorLayout layout, Map<String, String> metadata) implements TensorInfo {}
     return new Info(layout, Map.copyOf(metadata));
   }
 }

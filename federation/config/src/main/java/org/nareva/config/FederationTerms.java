@@ -1,6 +1,5 @@
 package org.nareva.config;
 
-import org.nareva.tensors.TensorInfo;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.ModelDescription;
 import org.nareva.model.ModelFile;
@@ -10,8 +9,8 @@ import org.nareva.model.patient.RoundLayout;
 import org.nareva.privacy.Budget;
 import org.nareva.records.EvaluationSettings;
 import org.nareva.records.RecordSchema;
-import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.InvalidTensorFileException;
+import org.nareva.tensors.TensorInfo;
 
 /** What a roster takes from a federation file besides its members. */
 record FederationTerms(String name, Settings settings, @Nullable InitialModel initialModel) {

@@ -1,8 +1,5 @@
 package org.nareva.config;
 
-import org.nareva.tensors.Safetensors;
-import org.nareva.tensors.TensorFile;
-import org.nareva.tensors.TensorInfo;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -14,6 +11,9 @@ import java.util.HexFormat;
 import org.nareva.model.ModelFile;
 import org.nareva.protocol.Hashes;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorFile;
+import org.nareva.tensors.TensorInfo;
 
 /**
  * A supplied version 0.
@@ -27,7 +27,10 @@ public record InitialModel(Path file, TensorInfo tensors, String sha256) {
     try (var output = new DigestOutputStream(OutputStream.nullOutputStream(), digest);
         TensorFile model = ModelFile.openFinite(file)) {
       ModelFile.writeCanonical(output, model, /* description= */ null);
-      return new InitialModel(file, TensorInfo.of(model.layout(), model.metadata()), HexFormat.of().formatHex(digest.digest()));
+      return new InitialModel(
+          file,
+          TensorInfo.of(model.layout(), model.metadata()),
+          HexFormat.of().formatHex(digest.digest()));
     } catch (NoSuchFileException e) {
       throw new ConfigException("the initial model " + file + " does not exist", e);
     } catch (IOException e) {
@@ -63,7 +66,8 @@ public record InitialModel(Path file, TensorInfo tensors, String sha256) {
           target);
       return;
     }
-    try (TensorFile model = TensorFile.open(file); OutputStream output = Files.newOutputStream(target)) {
+    try (TensorFile model = TensorFile.open(file);
+        OutputStream output = Files.newOutputStream(target)) {
       ModelFile.writeCanonical(output, model, /* description= */ null);
     }
   }

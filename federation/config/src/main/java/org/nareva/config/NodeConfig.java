@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.nareva.tensors.FloatTensors;
 
 /**
  * One node's configuration file, keys and roster. Thread-safe.

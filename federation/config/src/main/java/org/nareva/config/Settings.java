@@ -1,6 +1,5 @@
 package org.nareva.config;
 
-import org.nareva.tensors.TensorInfo;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -17,8 +16,8 @@ import org.nareva.privacy.Calibration;
 import org.nareva.privacy.SumRange;
 import org.nareva.records.FeatureMap;
 import org.nareva.records.RecordSchema;
-import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.InvalidTensorFileException;
+import org.nareva.tensors.TensorInfo;
 
 /**
  * The parameters of a federation, signed as part of its roster.

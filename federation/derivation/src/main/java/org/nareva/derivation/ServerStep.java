@@ -1,20 +1,16 @@
 package org.nareva.derivation;
 
-import org.nareva.derivation.DeltaOptimizer.ModelPaths;
-import org.nareva.model.ModelDescription;
-import org.nareva.protocol.v1.Version;
-import org.nareva.masking.Segment;
-import org.nareva.tensors.FloatSource;
-import org.nareva.tensors.IntSource;
-import org.nareva.tensors.TensorInfo;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.nareva.config.Optimizer;
 import org.nareva.config.Roster;
 import org.nareva.config.Settings;
+import org.nareva.derivation.DeltaOptimizer.ModelPaths;
 import org.nareva.documents.RoundSpec;
+import org.nareva.masking.Segment;
 import org.nareva.model.Checkpoint;
+import org.nareva.model.ModelDescription;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.hospital.CalibratedOptimizer;
 import org.nareva.model.hospital.CalibratedOptimizer.Turnout;
@@ -24,8 +20,12 @@ import org.nareva.model.patient.NewtonOptimizer;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Release;
 import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Version;
+import org.nareva.tensors.FloatSource;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorInfo;
 
 /**
  * The step from one version's model to the next. Every input is published, so an auditor obtains
@@ -121,9 +121,13 @@ public final class ServerStep {
         new Turnout(listedWeight, remainingRounds));
   }
 
-  /** Returns whether a step of {@code mechanism} from {@code previousState} is {@link #applyDelta}. */
+  /**
+   * Returns whether a step of {@code mechanism} from {@code previousState} is {@link #applyDelta}.
+   */
   public static boolean producesDelta(Settings settings, int mechanism, TensorInfo previousState) {
-    return mechanism >= RoundSpec.PATIENT_MECHANISM && SuppliedModel.usesDeltas(settings) && DeltaOptimizer.acceptsState(previousState);
+    return mechanism >= RoundSpec.PATIENT_MECHANISM
+        && SuppliedModel.usesDeltas(settings)
+        && DeltaOptimizer.acceptsState(previousState);
   }
 
   public boolean producesDelta(TensorInfo previousState) {
@@ -134,8 +138,21 @@ public final class ServerStep {
    * Writes the files of {@code nextPaths} and {@code deltaFile} in bounded memory. Returns a record
    * that has only their hashes and its risk_calibration.
    */
-  public Version applyDelta(Version previous, ModelPaths previousPaths, ModelDescription description, ModelPaths nextPaths, Path deltaFile) throws IOException {
-    return DeltaOptimizer.applyStep(previous, previousPaths, settings.dimension(), _ -> openUpdate(), description, nextPaths, deltaFile);
+  public Version applyDelta(
+      Version previous,
+      ModelPaths previousPaths,
+      ModelDescription description,
+      ModelPaths nextPaths,
+      Path deltaFile)
+      throws IOException {
+    return DeltaOptimizer.applyStep(
+        previous,
+        previousPaths,
+        settings.dimension(),
+        _ -> openUpdate(),
+        description,
+        nextPaths,
+        deltaFile);
   }
 
   /** Returns the server rate times the mean update, for one thread to read by chunk. */
@@ -170,8 +187,17 @@ public final class ServerStep {
   /** As {@link #apply(Path)}. Overwrites the values of {@code previousState}. */
   public Checkpoint apply(FloatTensors previousState) throws IOException {
     int[] sums = aggregate.toArray();
-    var step = new ServerOptimizer.Step(sums, settings.dimension(), getUnit(), rosterWeight, calibration.getStandardDeviation(siteCount));
-    var turnout = new Turnout(listedTurnout.listedWeight() * estimateTrainedFraction(calibration, sums, siteCount), listedTurnout.remainingRounds());
+    var step =
+        new ServerOptimizer.Step(
+            sums,
+            settings.dimension(),
+            getUnit(),
+            rosterWeight,
+            calibration.getStandardDeviation(siteCount));
+    var turnout =
+        new Turnout(
+            listedTurnout.listedWeight() * estimateTrainedFraction(calibration, sums, siteCount),
+            listedTurnout.remainingRounds());
     if (settings.optimizer() == Optimizer.NEWTON && mechanism >= RoundSpec.PATIENT_MECHANISM) {
       return NewtonOptimizer.applyStep(
           previousState,

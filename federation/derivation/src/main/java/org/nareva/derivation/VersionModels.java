@@ -1,9 +1,5 @@
 package org.nareva.derivation;
 
-import org.nareva.model.ModelDescription;
-import org.nareva.model.ModelFile;
-import org.nareva.tensors.TensorFile;
-import org.nareva.tensors.TensorInfo;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -14,7 +10,9 @@ import java.util.function.Predicate;
 import org.nareva.config.Roster;
 import org.nareva.config.Settings;
 import org.nareva.model.Checkpoint;
+import org.nareva.model.ModelDescription;
 import org.nareva.model.ModelDescription.Privacy;
+import org.nareva.model.ModelFile;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.copies.TrainingCopy;
 import org.nareva.model.hospital.RiskCalibration;
@@ -22,6 +20,8 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Version;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorFile;
+import org.nareva.tensors.TensorInfo;
 
 /** Recomputes the model files that a record names, for signers and auditors. */
 public final class VersionModels {
@@ -41,7 +41,8 @@ public final class VersionModels {
       return matchesCheckpoint(version, roster, settings.createBuiltInModel(), Privacy.PUBLIC);
     }
     // A roster names an initial model by its hash without a description.
-    return matchesSuppliedModel(version, roster, weightsFile, hash -> expectedHash.equals(Hashes.toHex(hash)));
+    return matchesSuppliedModel(
+        version, roster, weightsFile, hash -> expectedHash.equals(Hashes.toHex(hash)));
   }
 
   /** Returns whether {@code version}'s optimizer state is the initial state of its weights. */
@@ -50,29 +51,42 @@ public final class VersionModels {
     return matchesSuppliedModel(version, roster, weightsFile, _ -> true);
   }
 
-  private static boolean matchesSuppliedModel(Version version, Roster roster, Path weightsFile, Predicate<ByteString> isExpectedModel) throws IOException {
+  private static boolean matchesSuppliedModel(
+      Version version, Roster roster, Path weightsFile, Predicate<ByteString> isExpectedModel)
+      throws IOException {
     try (TensorFile model = TensorFile.open(weightsFile)) {
       model.requireFinite();
       ModelDescription description = ModelDescriptions.create(roster, Privacy.PUBLIC);
-      ByteString undescribedHash = computeHash(output -> ModelFile.writeCanonical(output, model, /* description= */ null));
+      ByteString undescribedHash =
+          computeHash(output -> ModelFile.writeCanonical(output, model, /* description= */ null));
       ByteString weightsHash = version.getWeights().getHash();
       ByteString stateHash = version.getOptimizerState().getHash();
       return !version.hasDelta()
           && isExpectedModel.test(undescribedHash)
-          && (weightsHash.equals(undescribedHash) || weightsHash.equals(computeHash(output -> ModelFile.writeCanonical(output, model, description))))
+          && (weightsHash.equals(undescribedHash)
+              || weightsHash.equals(
+                  computeHash(output -> ModelFile.writeCanonical(output, model, description))))
           && matchesRiskCalibration(version, ServerOptimizer.inheritInfo(model))
           && ((SuppliedModel.usesDeltas(roster.getSettings()) && hasEmptyState(version))
-              || stateHash.equals(computeHash(output -> SuppliedModel.writeWeightsAsState(output, model))));
+              || stateHash.equals(
+                  computeHash(output -> SuppliedModel.writeWeightsAsState(output, model))));
     }
   }
 
   public static boolean hasEmptyState(Version version) throws IOException {
-    return version.getOptimizerState().getHash().equals(computeHash(SuppliedModel::writeEmptyState));
+    return version
+        .getOptimizerState()
+        .getHash()
+        .equals(computeHash(SuppliedModel::writeEmptyState));
   }
 
-  /** Returns whether {@code version} has the model fields that {@link ServerStep#applyDelta} returned. */
+  /**
+   * Returns whether {@code version} has the model fields that {@link ServerStep#applyDelta}
+   * returned.
+   */
   public static boolean matchesDeltaStep(Version version, Version derived) {
-    return !version.hasTrainingCopy() && version.toBuilder().mergeFrom(derived).build().equals(version);
+    return !version.hasTrainingCopy()
+        && version.toBuilder().mergeFrom(derived).build().equals(version);
   }
 
   /**
@@ -102,7 +116,8 @@ public final class VersionModels {
     FloatTensors described =
         ModelDescriptions.create(roster, privacy).attachTo(checkpoint.weights());
     ByteString weightsHash = version.getWeights().getHash();
-    return !version.hasDelta() && (computeHash(described).equals(weightsHash)
+    return !version.hasDelta()
+        && (computeHash(described).equals(weightsHash)
             || computeHash(checkpoint.weights()).equals(weightsHash))
         && matchesRiskCalibration(version, checkpoint.weights())
         && computeHash(checkpoint.optimizerState()).equals(version.getOptimizerState().getHash());

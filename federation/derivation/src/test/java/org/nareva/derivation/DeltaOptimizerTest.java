@@ -71,7 +71,8 @@ class DeltaOptimizerTest {
     startRun(TensorLayout.ofVector("w", length), new float[length], Map.of());
     double[] expected = new double[length];
     for (int round = 0; round < 100; round++) {
-      float[] update = createVector(length, index -> index % 50 == 0 ? 0.08 : random.nextGaussian());
+      float[] update =
+          createVector(length, index -> index % 50 == 0 ? 0.08 : random.nextGaussian());
       Arrays.setAll(expected, index -> expected[index] + update[index]);
       applyUpdate(update);
     }
@@ -83,7 +84,14 @@ class DeltaOptimizerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"gaussian, 0.34", "cauchy, 0.4", "constant, 0.4", "half, 0.45", "spike, 0.4", "zero, 0.01"})
+  @CsvSource({
+    "gaussian, 0.34",
+    "cauchy, 0.4",
+    "constant, 0.4",
+    "half, 0.45",
+    "spike, 0.4",
+    "zero, 0.01"
+  })
   void sizeIsBoundedForEachDistribution(String name, double maxBytesPerValue) throws IOException {
     int length = 100_000;
     startRun(TensorLayout.ofVector("w", length), new float[length], Map.of());
@@ -96,7 +104,10 @@ class DeltaOptimizerTest {
                   case "gaussian" -> random.nextGaussian();
                   case "cauchy" -> random.nextGaussian() / random.nextGaussian();
                   case "constant" -> 1;
-                  case "half" -> index % 2 == 0 ? 0.49 + 1.02 * (index % 4) / 2 : 0.51 + 0.49 * (index % 4 - 1);
+                  case "half" ->
+                      index % 2 == 0
+                          ? 0.49 + 1.02 * (index % 4) / 2
+                          : 0.51 + 0.49 * (index % 4 - 1);
                   case "spike" -> index % 4096 == 0 ? 1e20 : 0;
                   default -> 0;
                 }));

@@ -1,6 +1,5 @@
 package org.nareva.derivation;
 
-import org.nareva.tensors.IntSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,6 +37,7 @@ import org.nareva.privacy.Query;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Spec;
 import org.nareva.protocol.v1.Version;
+import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
 
 /**

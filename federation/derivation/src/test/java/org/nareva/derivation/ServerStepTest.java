@@ -1,6 +1,5 @@
 package org.nareva.derivation;
 
-import org.nareva.tensors.IntSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -34,6 +33,7 @@ import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Version;
 import org.nareva.records.EvaluationSettings;
 import org.nareva.records.RecordSchema;
+import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
 
 class ServerStepTest {

@@ -36,10 +36,7 @@ public final class HashedFile implements Closeable {
   public HashedFile(Path file) throws IOException {
     channel =
         FileChannel.open(
-            file,
-            StandardOpenOption.CREATE_NEW,
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE);
+            file, StandardOpenOption.CREATE_NEW, StandardOpenOption.READ, StandardOpenOption.WRITE);
   }
 
   public FileChannel getChannel() {

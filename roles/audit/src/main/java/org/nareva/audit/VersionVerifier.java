@@ -1,9 +1,5 @@
 package org.nareva.audit;
 
-import org.nareva.storage.DurableFiles;
-import org.nareva.derivation.DeltaOptimizer.ModelPaths;
-import org.nareva.tensors.IntSource;
-import org.nareva.tensors.TensorFile;
 import static org.nareva.audit.ViolationException.require;
 
 import com.google.protobuf.ByteString;
@@ -17,6 +13,7 @@ import org.nareva.audit.PublishedHistory.DownloadedVersion;
 import org.nareva.audit.VerifiedVersion.Kind;
 import org.nareva.audit.ViolationException.Rule;
 import org.nareva.config.Roster;
+import org.nareva.derivation.DeltaOptimizer.ModelPaths;
 import org.nareva.derivation.ModelDescriptions;
 import org.nareva.derivation.ServerStep;
 import org.nareva.derivation.VersionModels;
@@ -36,10 +33,13 @@ import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.Spec;
 import org.nareva.protocol.v1.Version;
+import org.nareva.storage.DurableFiles;
 import org.nareva.storage.TaskFailures;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.IntSource;
 import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorFile;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -165,16 +165,18 @@ final class VersionVerifier {
 
     int[] aggregate = runCheck(Rule.AGGREGATE, () -> verifyAggregate(manifest));
     ServerStep step =
-        ServerStep.create(roster, manifest.getSpec(), IntSource.wrap(aggregate), manifest.getHeaders());
+        ServerStep.create(
+            roster, manifest.getSpec(), IntSource.wrap(aggregate), manifest.getHeaders());
     Optional<FloatTensors> state =
         previous.isPacked()
             ? TaskFailures.awaitResult(previous.recomputedState())
             : Optional.empty();
     // The predecessor's verifier may have found its model lost, although its inputs are served.
-    boolean hasBase = !previous.isLost()
-        && (state.isPresent()
-            || Files.exists(history.getFile(number - 1, Artifact.OPTIMIZER_STATE))
-            || !history.isRecordedAsLost(number - 1));
+    boolean hasBase =
+        !previous.isLost()
+            && (state.isPresent()
+                || Files.exists(history.getFile(number - 1, Artifact.OPTIMIZER_STATE))
+                || !history.isRecordedAsLost(number - 1));
     if (hasBase && !producesDelta(step, state)) {
       verifyStep(step, roster, state);
     } else if (hasBase && obtainBaseWeights(previous.version())) {
@@ -189,20 +191,40 @@ final class VersionVerifier {
   }
 
   private boolean producesDelta(ServerStep step, Optional<FloatTensors> state) throws IOException {
-    return step.producesDelta(state.isPresent() ? state.get() : runCheck(Rule.MODEL, () -> TensorFile.readInfo(history.getFile(number - 1, Artifact.OPTIMIZER_STATE))));
+    return step.producesDelta(
+        state.isPresent()
+            ? state.get()
+            : runCheck(
+                Rule.MODEL,
+                () -> TensorFile.readInfo(history.getFile(number - 1, Artifact.OPTIMIZER_STATE))));
   }
 
   /** The predecessor may have been recomputed on the heap, or verified by an earlier audit. */
   private boolean obtainBaseWeights(Version previous) throws IOException, InterruptedException {
-    return Files.exists(history.getFile(number - 1, Artifact.WEIGHTS)) || history.downloadModel(previous);
+    return Files.exists(history.getFile(number - 1, Artifact.WEIGHTS))
+        || history.downloadModel(previous);
   }
 
   /** Leaves the model files of a packed version for the next verifier. */
-  private void verifyDeltaStep(ServerStep step, Roster roster, Version previous) throws IOException {
-    Path directory = Files.createDirectory(getFile(Artifact.WEIGHTS).resolveSibling(number + ".step"));
-    ModelPaths next = published.isPacked() ? getModelPaths(number) : new ModelPaths(directory.resolve("weights"), directory.resolve("state"));
+  private void verifyDeltaStep(ServerStep step, Roster roster, Version previous)
+      throws IOException {
+    Path directory =
+        Files.createDirectory(getFile(Artifact.WEIGHTS).resolveSibling(number + ".step"));
+    ModelPaths next =
+        published.isPacked()
+            ? getModelPaths(number)
+            : new ModelPaths(directory.resolve("weights"), directory.resolve("state"));
     try {
-      Version derived = runCheck(Rule.MODEL, () -> step.applyDelta(previous, getModelPaths(number - 1), ModelDescriptions.create(roster, Privacy.NOISED), next, directory.resolve("delta")));
+      Version derived =
+          runCheck(
+              Rule.MODEL,
+              () ->
+                  step.applyDelta(
+                      previous,
+                      getModelPaths(number - 1),
+                      ModelDescriptions.create(roster, Privacy.NOISED),
+                      next,
+                      directory.resolve("delta")));
       require(
           VersionModels.matchesDeltaStep(version, derived),
           number,
@@ -215,7 +237,9 @@ final class VersionVerifier {
   }
 
   private ModelPaths getModelPaths(long versionNumber) {
-    return new ModelPaths(history.getFile(versionNumber, Artifact.WEIGHTS), history.getFile(versionNumber, Artifact.OPTIMIZER_STATE));
+    return new ModelPaths(
+        history.getFile(versionNumber, Artifact.WEIGHTS),
+        history.getFile(versionNumber, Artifact.OPTIMIZER_STATE));
   }
 
   private void verifyStep(ServerStep step, Roster roster, Optional<FloatTensors> state)

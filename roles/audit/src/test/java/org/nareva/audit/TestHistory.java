@@ -1,10 +1,5 @@
 package org.nareva.audit;
 
-import org.nareva.model.ModelDescription.Privacy;
-import org.nareva.derivation.ModelDescriptions;
-import org.nareva.derivation.DeltaOptimizer.ModelPaths;
-import org.nareva.tensors.TensorFile;
-import org.nareva.tensors.IntSource;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -21,6 +16,8 @@ import java.util.stream.IntStream;
 import org.nareva.config.Member;
 import org.nareva.config.NodePlan;
 import org.nareva.config.Roster;
+import org.nareva.derivation.DeltaOptimizer.ModelPaths;
+import org.nareva.derivation.ModelDescriptions;
 import org.nareva.derivation.ServerStep;
 import org.nareva.documents.ManifestApprovals;
 import org.nareva.documents.OperatorApprovals;
@@ -32,6 +29,7 @@ import org.nareva.documents.Versions;
 import org.nareva.documents.testing.TestFederation;
 import org.nareva.masking.Fingerprint;
 import org.nareva.model.Checkpoint;
+import org.nareva.model.ModelDescription.Privacy;
 import org.nareva.model.hospital.RiskCalibration;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Approvals;
@@ -42,7 +40,9 @@ import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.Version;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorFile;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -122,7 +122,13 @@ final class TestHistory {
 
   void publishRound(Consumer<Round> edit) throws IOException {
     Round round =
-        new Round(federation.getRoster(), lastRound + 1, (versions.getLast().hasDelta() ? versions.getLast().getDelta() : versions.getLast().getWeights()).getHash());
+        new Round(
+            federation.getRoster(),
+            lastRound + 1,
+            (versions.getLast().hasDelta()
+                    ? versions.getLast().getDelta()
+                    : versions.getLast().getWeights())
+                .getHash());
     edit.accept(round);
     lastRound = round.number;
     Roster roster = round.roster;
@@ -152,7 +158,10 @@ final class TestHistory {
     round.editApprovals.accept(approvals);
     putFile("roster", roster.toBytes().toByteArray());
     Version.Builder record =
-        applyStep(round, ServerStep.create(roster, spec, IntSource.wrap(aggregate), SiteHeader.parseAll(headers)))
+        applyStep(
+                round,
+                ServerStep.create(
+                    roster, spec, IntSource.wrap(aggregate), SiteHeader.parseAll(headers)))
             .setRound(round.number)
             .setSiteCount(sites.size())
             .setAggregate(putInts("aggregate", aggregate))
@@ -210,15 +219,28 @@ final class TestHistory {
     Path previousState = getFile((versions.size() - 1) + ".optimizer_state");
     if (step.producesDelta(TensorFile.readInfo(previousState))) {
       var paths = new ModelPaths(getFile("weights"), getFile("optimizer_state"));
-      Version derived = step.applyDelta(versions.getLast(), new ModelPaths(getFile((versions.size() - 1) + ".weights"), previousState), ModelDescriptions.create(round.roster, Privacy.NOISED), paths, getFile("delta"));
-      return createEditedRecord(round, Files.readAllBytes(paths.weights()), Files.readAllBytes(paths.optimizerState())).setDelta(derived.getDelta()).setRiskCalibration(derived.getRiskCalibration());
+      Version derived =
+          step.applyDelta(
+              versions.getLast(),
+              new ModelPaths(getFile((versions.size() - 1) + ".weights"), previousState),
+              ModelDescriptions.create(round.roster, Privacy.NOISED),
+              paths,
+              getFile("delta"));
+      return createEditedRecord(
+              round,
+              Files.readAllBytes(paths.weights()),
+              Files.readAllBytes(paths.optimizerState()))
+          .setDelta(derived.getDelta())
+          .setRiskCalibration(derived.getRiskCalibration());
     }
     Checkpoint next = step.apply(previousState);
-    return createEditedRecord(round, encodeTensors(next.weights()), encodeTensors(next.optimizerState()))
+    return createEditedRecord(
+            round, encodeTensors(next.weights()), encodeTensors(next.optimizerState()))
         .setRiskCalibration(RiskCalibration.fromWeights(next.weights()).getLabel());
   }
 
-  private Version.Builder createEditedRecord(Round round, byte[] weights, byte[] state) throws IOException {
+  private Version.Builder createEditedRecord(Round round, byte[] weights, byte[] state)
+      throws IOException {
     round.editWeights.accept(weights);
     round.editOptimizerState.accept(state);
     return createRecord(weights, state);

@@ -1,38 +1,38 @@
 package org.nareva.site;
 
-import org.nareva.tensors.InvalidTensorFileException;
-import org.nareva.protocol.v1.DeltaHeader;
-import org.nareva.protocol.v1.Version;
-import org.nareva.documents.DeltaFile;
-import org.nareva.documents.Versions;
-import org.nareva.config.FileStamp;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.NoSuchFileException;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.Lock;
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.List;
-import java.time.Duration;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 import org.nareva.client.Upstream;
+import org.nareva.config.FileStamp;
+import org.nareva.documents.DeltaFile;
+import org.nareva.documents.Versions;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.DeltaHeader;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Version;
 import org.nareva.site.storage.PlatformTask;
 import org.nareva.site.storage.SiteStorage;
 import org.nareva.storage.BlobId;
+import org.nareva.tensors.InvalidTensorFileException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Holds the newest model in a file named by its hash. The file's length is the download's offset.
@@ -126,7 +126,11 @@ final class ModelCache {
       SiteStorage.restoreSubdirectory(directory);
       boolean isComputed = version.hasDelta() && tryDeltas(version, source);
       Files.write(directory.resolve(RECORD_FILE_NAME), version.toByteArray());
-      Set<Path> keptFiles = Set.of(getPath(model), directory.resolve(RECORD_FILE_NAME), directory.resolve(SiteStorage.PROBE_FILE_NAME));
+      Set<Path> keptFiles =
+          Set.of(
+              getPath(model),
+              directory.resolve(RECORD_FILE_NAME),
+              directory.resolve(SiteStorage.PROBE_FILE_NAME));
       deleteFiles(path -> !keptFiles.contains(path));
       if (!isComputed) {
         downloadFile(model, source);
@@ -155,7 +159,8 @@ final class ModelCache {
     long missingSize = Math.max(0, base.getSize() - Files.size(baseFile));
     long deltaCount = version.getNumber() - held.getNumber();
     // Deltas of one run differ little in size. One delta is used even if the model is tiny.
-    long maxCount = (version.getWeights().getSize() - missingSize) / Math.max(1, version.getDelta().getSize());
+    long maxCount =
+        (version.getWeights().getSize() - missingSize) / Math.max(1, version.getDelta().getSize());
     if (deltaCount > Math.max(missingSize == 0 ? 1 : 0, maxCount)) {
       return false;
     }
@@ -166,12 +171,16 @@ final class ModelCache {
       }
       return !deltas.isEmpty() && applyDeltas(baseFile, deltas, version.getWeights());
     } catch (InvalidTensorFileException | RefusedException failure) {
-      LOGGER.warn("cannot use the deltas of version {}: {}", version.getNumber(), failure.toString());
+      LOGGER.warn(
+          "cannot use the deltas of version {}: {}", version.getNumber(), failure.toString());
       return false;
     }
   }
 
-  /** Returns the deltas from {@code base} to {@code last}, or none if {@code maxCount} do not lead there. */
+  /**
+   * Returns the deltas from {@code base} to {@code last}, or none if {@code maxCount} do not lead
+   * there.
+   */
   private List<Path> downloadDeltas(BlobRef last, BlobRef base, long maxCount, Source source)
       throws IOException, InterruptedException {
     List<Path> deltas = new ArrayList<>();

@@ -1,6 +1,5 @@
 package org.nareva.site;
 
-import org.nareva.protocol.v1.Version;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +20,7 @@ import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SiteBudget;
+import org.nareva.protocol.v1.Version;
 import org.nareva.site.ledger.Ledger;
 import org.nareva.site.ledger.LedgerEntry;
 import org.nareva.site.ledger.LedgerNote;

@@ -1,10 +1,10 @@
 package org.nareva.site;
 
-import org.nareva.protocol.v1.Version;
 import org.nareva.documents.RoundSpec;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.Version;
 import org.nareva.site.ledger.LedgerEntry;
 
 /** The next step of a site's round, as {@link SiteStateMachine} decides it. */

@@ -177,7 +177,10 @@ public final class SiteNode implements AutoCloseable {
       }
       return new CommandTrainer(config, config.getTrainer().get(), store);
     }
-    if (!config.readInitialModel().map(model -> ModelFile.isBuiltIn(model.tensors())).orElse(true)) {
+    if (!config
+        .readInitialModel()
+        .map(model -> ModelFile.isBuiltIn(model.tensors()))
+        .orElse(true)) {
       throw new ConfigException(
           "the federation has its own model, so " + config.getFile() + " needs a [trainer] table");
     }

@@ -110,7 +110,9 @@ class ModelCacheTest {
                     versions.get(1),
                     getWeights(1),
                     (blob, _, sink) -> {
-                      sink.accept(ByteBuffer.wrap(Objects.requireNonNull(files.get(blob)), 0, 3 * DIMENSION));
+                      sink.accept(
+                          ByteBuffer.wrap(
+                              Objects.requireNonNull(files.get(blob)), 0, 3 * DIMENSION));
                       throw new InterruptedException();
                     }))
         .isInstanceOf(InterruptedException.class);
@@ -153,13 +155,15 @@ class ModelCacheTest {
     }
     ByteBuffer code = DeltaCode.allocateCode(DeltaCode.MAX_BLOCK_SIZE);
     new DeltaCode()
-        .encodeBlock(update, weights, 0, DIMENSION, ByteBuffer.allocate(DeltaCode.FEEDBACK_SIZE), code);
+        .encodeBlock(
+            update, weights, 0, DIMENSION, ByteBuffer.allocate(DeltaCode.FEEDBACK_SIZE), code);
     DeltaHeader header =
         DeltaHeader.newBuilder()
             .setBaseWeights(versions.getLast().getWeights())
             .setBaseDelta(versions.getLast().getDelta())
             .setSafetensorsHeader(
-                ByteString.copyFrom(Safetensors.createFloatHeader(ModelFile.createTensors(weights))))
+                ByteString.copyFrom(
+                    Safetensors.createFloatHeader(ModelFile.createTensors(weights))))
             .build();
     Path file = directory.resolve("delta-" + versions.size());
     try (var output = new HashedFile(file)) {

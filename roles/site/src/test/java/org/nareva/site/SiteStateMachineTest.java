@@ -1,6 +1,5 @@
 package org.nareva.site;
 
-import org.nareva.documents.Versions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nareva.site.TestFederation.SITE_ID;
@@ -21,6 +20,7 @@ import org.nareva.config.SitePolicy;
 import org.nareva.documents.RoundKeys;
 import org.nareva.documents.ShareSealing;
 import org.nareva.documents.SiteHeader;
+import org.nareva.documents.Versions;
 import org.nareva.masking.Keystream;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.Hashes;
@@ -75,7 +75,9 @@ class SiteStateMachineTest {
     view =
         withBaseVersion(
             federation.signVersion(Version.newBuilder().setWeights(other).setTrainingCopy(model)));
-    assertThat(decideAction()).isEqualTo(new SiteAction.Download(model, Versions.parse(view.getBaseVersion().getRecord())));
+    assertThat(decideAction())
+        .isEqualTo(
+            new SiteAction.Download(model, Versions.parse(view.getBaseVersion().getRecord())));
 
     view = withBaseVersion(federation.signVersion(Version.newBuilder().setWeights(other)));
     assertDeclined(Reason.INVALID_MODEL);

@@ -1,8 +1,5 @@
 package org.nareva.cli.model;
 
-import org.nareva.tensors.Safetensors;
-import org.nareva.tensors.TensorFile;
-import org.nareva.tensors.TensorInfo;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +18,9 @@ import org.nareva.protocol.v1.Version;
 import org.nareva.storage.BlobId;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.InvalidTensorFileException;
+import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorFile;
+import org.nareva.tensors.TensorInfo;
 
 /**
  * Reads the model files that users give to commands, and checks what each is. A format-1 file has

@@ -1,7 +1,5 @@
 package org.nareva.cli.model;
 
-import org.nareva.model.ModelFile;
-import org.nareva.tensors.TensorFile;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -22,9 +20,8 @@ import org.nareva.config.NodeConfig;
 import org.nareva.config.Schedule;
 import org.nareva.derivation.ModelDescriptions;
 import org.nareva.documents.Versions;
-import org.nareva.model.Checkpoint;
 import org.nareva.model.ModelDescription.Privacy;
-import org.nareva.model.ServerOptimizer;
+import org.nareva.model.ModelFile;
 import org.nareva.model.evaluation.PrivateEvaluation;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
@@ -35,7 +32,7 @@ import org.nareva.protocol.v1.Version;
 import org.nareva.records.RecordSchema;
 import org.nareva.storage.BlobId;
 import org.nareva.tensors.FloatTensors;
-import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -152,9 +149,11 @@ abstract class PublishCommand implements Callable<Integer> {
     int runRequest(NodeConfig config) throws IOException, InterruptedException {
       Path canonicalFile = Files.createTempFile("nareva-model", ".safetensors");
       try {
-        try (TensorFile model = ModelFiles.openForPublication(config, modelFile, options.getTimeout());
+        try (TensorFile model =
+                ModelFiles.openForPublication(config, modelFile, options.getTimeout());
             OutputStream output = Files.newOutputStream(canonicalFile)) {
-          ModelFile.writeCanonical(output, model, ModelDescriptions.create(config.getRoster(), Privacy.PUBLIC));
+          ModelFile.writeCanonical(
+              output, model, ModelDescriptions.create(config.getRoster(), Privacy.PUBLIC));
         }
         BlobRef file = Blobs.toRef(BlobId.compute(canonicalFile));
         return publishModel(config, PublishRequest.newBuilder().setFile(file), canonicalFile);

@@ -1,6 +1,5 @@
 package org.nareva.model.hospital;
 
-import org.nareva.tensors.TensorInfo;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Locale;
@@ -8,6 +7,7 @@ import java.util.Map;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.ModelFile;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.TensorInfo;
 
 /**
  * What is known about a version's predicted risks without records. No value means that they are

@@ -84,7 +84,9 @@ public final class VersionFileCopier {
     replica.getPayloads().setFallback(this::recoverFile);
   }
 
-  /** Commits the underived files of {@code record}. The copies continue if the caller is cancelled. */
+  /**
+   * Commits the underived files of {@code record}. The copies continue if the caller is cancelled.
+   */
   public void copyVersion(ByteString record) throws IOException, InterruptedException {
     List<Future<?>> copies = new ArrayList<>();
     for (BlobRef file : StoredFiles.listUnderivedFiles(record)) {

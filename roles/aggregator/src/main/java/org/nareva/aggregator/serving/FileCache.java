@@ -1,7 +1,5 @@
 package org.nareva.aggregator.serving;
 
-import java.util.Comparator;
-import java.util.UUID;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.io.IOException;
@@ -12,10 +10,12 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.UUID;
 import org.nareva.storage.DurableFiles;
 
 /**
@@ -101,7 +101,8 @@ public final class FileCache {
 
   /** Returns an unused path, whose file the next start deletes. */
   Path createTemporaryPath() throws IOException {
-    return Files.createDirectories(directory).resolve("." + UUID.randomUUID() + DurableFiles.TEMPORARY_SUFFIX);
+    return Files.createDirectories(directory)
+        .resolve("." + UUID.randomUUID() + DurableFiles.TEMPORARY_SUFFIX);
   }
 
   /** As {@link #addLease}, but no limit evicts the file. Not for a reader, which may be slow. */
@@ -157,7 +158,11 @@ public final class FileCache {
     long retainedSize =
         retainedNames.stream().mapToLong(each -> sizes.getOrDefault(each, 0L)).sum();
     long limit = Math.min(capacity + 2 * retainedSize, computeDiskLimit());
-    for (String candidate : sizes.keySet().stream().filter(each -> !pinnedNames.contains(each)).sorted(Comparator.comparing(this::isLeased)).toList()) {
+    for (String candidate :
+        sizes.keySet().stream()
+            .filter(each -> !pinnedNames.contains(each))
+            .sorted(Comparator.comparing(this::isLeased))
+            .toList()) {
       if (totalSize + size > limit) {
         evictFile(candidate);
       }

@@ -22,7 +22,10 @@ public final class FileVerifier {
 
   /** The time of each file's last check. */
   private final Map<BlobId, Long> checkNanos =
-      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(10)).<BlobId, Long>build().asMap();
+      CacheBuilder.newBuilder()
+          .expireAfterWrite(Duration.ofMinutes(10))
+          .<BlobId, Long>build()
+          .asMap();
 
   /** Returns false also for a missing or unreadable file, which the caller then replaces. */
   public boolean isIntact(Path path, BlobId id) {
@@ -40,8 +43,11 @@ public final class FileVerifier {
   public boolean isRecentlyVerified(Path path, BlobId id) {
     try {
       Long nanos = checkNanos.get(id);
-      long validityNanos = Math.max(VERIFICATION_VALIDITY.toNanos(), VALIDITY_NANOS_PER_BYTE * id.size());
-      return nanos != null && System.nanoTime() - nanos < validityNanos && Files.getLastModifiedTime(path).equals(VERIFIED_TIME);
+      long validityNanos =
+          Math.max(VERIFICATION_VALIDITY.toNanos(), VALIDITY_NANOS_PER_BYTE * id.size());
+      return nanos != null
+          && System.nanoTime() - nanos < validityNanos
+          && Files.getLastModifiedTime(path).equals(VERIFIED_TIME);
     } catch (IOException _) {
       return false;
     }

@@ -1,6 +1,5 @@
 package org.nareva.aggregator.signing;
 
-import org.nareva.tensors.TensorFile;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,7 +25,7 @@ import org.nareva.protocol.v1.ManifestRegion;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Spec;
 import org.nareva.protocol.v1.Version;
-import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorFile;
 
 /**
  * What a national replica checks before it signs a committed record. It trusts the state machine's

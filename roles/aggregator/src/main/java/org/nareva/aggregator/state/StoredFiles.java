@@ -17,7 +17,9 @@ import org.nareva.protocol.v1.Version;
 public final class StoredFiles {
   private static final int MAX_CHECKPOINT_INTERVAL = 32;
 
-  /** The total size of the aggregates between two checkpoints, which bounds a replay on the heap. */
+  /**
+   * The total size of the aggregates between two checkpoints, which bounds a replay on the heap.
+   */
   private static final long MAX_REPLAY_SIZE = 512L << 20;
 
   private StoredFiles() {}
@@ -57,7 +59,10 @@ public final class StoredFiles {
   private static int getCheckpointInterval(Version version) {
     return version.hasDelta()
         ? MAX_CHECKPOINT_INTERVAL
-        : Math.clamp(MAX_REPLAY_SIZE / Math.max(1, version.getAggregate().getSize()), 1, MAX_CHECKPOINT_INTERVAL);
+        : Math.clamp(
+            MAX_REPLAY_SIZE / Math.max(1, version.getAggregate().getSize()),
+            1,
+            MAX_CHECKPOINT_INTERVAL);
   }
 
   /** Returns the rosters, and a region's copies of versions' files. */

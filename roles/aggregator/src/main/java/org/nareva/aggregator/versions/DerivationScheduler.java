@@ -1,12 +1,11 @@
 package org.nareva.aggregator.versions;
 
-import java.util.ArrayList;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
 import org.nareva.aggregator.serving.CachedFiles;
@@ -112,7 +111,9 @@ public final class DerivationScheduler implements AutoCloseable {
     List<BlobRef> retainedFiles = new ArrayList<>(files);
     retainedFiles.add(Rounds.parseVersion(state.getVersions(count - 2)).getWeights());
     state.getVersionsList().subList(Math.max(0, count - RETAINED_DELTA_COUNT), count).stream()
-        .map(Rounds::parseVersion).filter(Version::hasDelta).forEach(version -> retainedFiles.add(version.getDelta()));
+        .map(Rounds::parseVersion)
+        .filter(Version::hasDelta)
+        .forEach(version -> retainedFiles.add(version.getDelta()));
     cache.retainFiles(retainedFiles);
     for (BlobRef file : files) {
       cache.leaseFile(file).close();

@@ -1,10 +1,5 @@
 package org.nareva.aggregator.versions;
 
-import org.nareva.derivation.ServerStep;
-import org.nareva.documents.RoundSpec;
-import org.nareva.config.Settings;
-import org.jspecify.annotations.Nullable;
-import org.nareva.tensors.TensorFile;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
@@ -16,6 +11,7 @@ import java.util.Iterator;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.serving.CachedFiles;
 import org.nareva.aggregator.serving.FileLease;
@@ -23,6 +19,9 @@ import org.nareva.aggregator.state.RecoveryTransitions;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.client.Blobs;
+import org.nareva.config.Settings;
+import org.nareva.derivation.ServerStep;
+import org.nareva.documents.RoundSpec;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.copies.TrainingCopy;
 import org.nareva.protocol.Hashes;
@@ -32,6 +31,7 @@ import org.nareva.storage.BlobId;
 import org.nareva.storage.TaskFailures;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorFile;
 
 /**
  * The derived files of saved versions. They are cached, and otherwise replayed from the nearest
@@ -81,8 +81,11 @@ final class DerivedFiles {
     return true;
   }
 
-  /** Runs the server step, sets the model fields of {@code version}, and starts to cache its files. */
-  void deriveModel(GroupState state, RoundInputs inputs, Version.Builder version) throws IOException, InterruptedException {
+  /**
+   * Runs the server step, sets the model fields of {@code version}, and starts to cache its files.
+   */
+  void deriveModel(GroupState state, RoundInputs inputs, Version.Builder version)
+      throws IOException, InterruptedException {
     int number = (int) version.getNumber();
     int mechanism = inputs.manifest().getSpec().getMessage().getMechanism();
     if (producesDelta(state, number - 1, inputs.roster().getSettings(), mechanism)) {
@@ -91,11 +94,14 @@ final class DerivedFiles {
     }
     var model = new VersionFiles();
     model.addModel(inputs.applyStep(takeState(state, number - 1)), version);
-    model.awaitHashes(version).forEach((file, content) -> cache.startStore(file, content, VersionFiles.THREADS));
+    model
+        .awaitHashes(version)
+        .forEach((file, content) -> cache.startStore(file, content, VersionFiles.THREADS));
   }
 
   /** Every state of a run has the same optimizer, so the nearest one decides. */
-  private synchronized boolean producesDelta(GroupState state, int previousNumber, Settings settings, int mechanism) throws IOException {
+  private synchronized boolean producesDelta(
+      GroupState state, int previousNumber, Settings settings, int mechanism) throws IOException {
     Version previous = Rounds.parseVersion(state.getVersions(previousNumber));
     if (previous.hasDelta()) {
       return true;

@@ -1,15 +1,13 @@
 package org.nareva.aggregator.versions;
 
-import java.util.Objects;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.Files;
-import org.nareva.tensors.TensorFile;
-import org.nareva.tensors.TensorInfo;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +20,6 @@ import org.nareva.aggregator.v1.GroupState;
 import org.nareva.client.Blobs;
 import org.nareva.documents.OperatorApprovals;
 import org.nareva.documents.Versions;
-import org.nareva.model.ModelFile;
 import org.nareva.model.hospital.RiskCalibration;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
@@ -33,9 +30,10 @@ import org.nareva.protocol.v1.PublishRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.BlobId;
-import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorFile;
+import org.nareva.tensors.TensorInfo;
 import org.nareva.tensors.TensorLayout;
 import org.nareva.tensors.TensorNames;
 

@@ -1,6 +1,5 @@
 package org.nareva.aggregator.versions;
 
-import org.nareva.tensors.IntSource;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -21,6 +20,7 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Version;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
 
 /** What determines a round's version, apart from the previous optimizer state. */
@@ -41,7 +41,8 @@ record RoundInputs(Roster roster, RoundManifest manifest, int[] aggregate) {
   }
 
   ServerStep createStep() {
-    return ServerStep.create(roster, manifest.getSpec(), IntSource.wrap(aggregate), manifest.getHeaders());
+    return ServerStep.create(
+        roster, manifest.getSpec(), IntSource.wrap(aggregate), manifest.getHeaders());
   }
 
   /** Overwrites the values of {@code previousState}. */

@@ -36,7 +36,6 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.TaskFailures;
-import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.Safetensors;
 
 /**

@@ -1,16 +1,10 @@
 package org.nareva.aggregator.versions;
 
-import org.nareva.model.hospital.RiskCalibration;
-import org.nareva.model.ModelFile;
-import org.nareva.derivation.SuppliedModel;
-import org.nareva.derivation.VersionModels;
-import org.nareva.config.InitialModel;
-import java.nio.file.Path;
-import java.util.Optional;
-import org.nareva.tensors.TensorFile;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.signing.RecordValidator;
@@ -26,22 +20,26 @@ import org.nareva.aggregator.v1.Initialize;
 import org.nareva.aggregator.v1.KeySum;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.client.Blobs;
+import org.nareva.config.InitialModel;
 import org.nareva.config.Roster;
-import org.nareva.config.Settings;
 import org.nareva.derivation.ModelDescriptions;
+import org.nareva.derivation.SuppliedModel;
+import org.nareva.derivation.VersionModels;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.Versions;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.ModelDescription;
 import org.nareva.model.ModelDescription.Privacy;
+import org.nareva.model.ModelFile;
 import org.nareva.model.ServerOptimizer;
+import org.nareva.model.hospital.RiskCalibration;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.TaskFailures;
-import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorFile;
 
 /** Writes a version's files, and commits the version once a majority holds or can derive them. */
 public final class VersionWriter {
@@ -54,10 +52,14 @@ public final class VersionWriter {
 
   /** Stores the model files of version 0 again, as its record {@code initial} has them. */
   void restoreInitial(Version initial) throws IOException, InterruptedException {
-    var _ = putInitial(/* isDescribed= */ initial.getFormatVersion() > 1, VersionModels.hasEmptyState(initial));
+    var _ =
+        putInitial(
+            /* isDescribed= */ initial.getFormatVersion() > 1,
+            VersionModels.hasEmptyState(initial));
   }
 
-  private Version.Builder putInitial(boolean isDescribed, boolean usesDeltas) throws IOException, InterruptedException {
+  private Version.Builder putInitial(boolean isDescribed, boolean usesDeltas)
+      throws IOException, InterruptedException {
     Optional<InitialModel> supplied = replica.config.readInitialModel();
     return supplied.isPresent()
         ? putSupplied(supplied.get().file(), isDescribed, usesDeltas)
@@ -136,20 +138,24 @@ public final class VersionWriter {
 
   /** Stores the weights and the optimizer state of a run that starts from {@code model}. */
   public Version.Builder putSupplied(Path model) throws IOException, InterruptedException {
-    return putSupplied(model, ModelDescription.isAttached(TensorFile.readInfo(model)), usesDeltas());
+    return putSupplied(
+        model, ModelDescription.isAttached(TensorFile.readInfo(model)), usesDeltas());
   }
 
-  private Version.Builder putSupplied(Path file, boolean isDescribed, boolean usesDeltas) throws IOException, InterruptedException {
+  private Version.Builder putSupplied(Path file, boolean isDescribed, boolean usesDeltas)
+      throws IOException, InterruptedException {
     if (!usesDeltas) {
       return putModel(ServerOptimizer.createInitial(Safetensors.readFloats(file)), isDescribed);
     }
     try (TensorFile model = TensorFile.open(file)) {
       ModelDescription description = isDescribed ? describeAsPublic() : null;
-      BlobId weights = replica.getPayloads().put(output -> ModelFile.writeCanonical(output, model, description));
+      BlobId weights =
+          replica.getPayloads().put(output -> ModelFile.writeCanonical(output, model, description));
       return createVersion()
           .setWeights(Blobs.toRef(weights))
           .setOptimizerState(Blobs.toRef(replica.getPayloads().put(SuppliedModel::writeEmptyState)))
-          .setRiskCalibration(RiskCalibration.fromWeights(ServerOptimizer.inheritInfo(model)).getLabel());
+          .setRiskCalibration(
+              RiskCalibration.fromWeights(ServerOptimizer.inheritInfo(model)).getLabel());
     }
   }
 
@@ -168,10 +174,12 @@ public final class VersionWriter {
         .setRoster(Rosters.getActive(replica.getState()).getFile());
   }
 
-  private Version.Builder putModel(Checkpoint checkpoint, boolean isDescribed) throws IOException, InterruptedException {
+  private Version.Builder putModel(Checkpoint checkpoint, boolean isDescribed)
+      throws IOException, InterruptedException {
     Version.Builder version = createVersion();
     var files = new VersionFiles();
-    files.addModel(isDescribed ? checkpoint.withDescription(describeAsPublic()) : checkpoint, version);
+    files.addModel(
+        isDescribed ? checkpoint.withDescription(describeAsPublic()) : checkpoint, version);
     for (Future<BlobId> write : files.startWrites(replica.getPayloads())) {
       var _ = TaskFailures.awaitResult(write);
     }

@@ -1,16 +1,16 @@
 package org.nareva.site.training;
 
-import org.nareva.config.InitialModel;
-import java.util.Optional;
 import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.nareva.config.ConfigException;
+import org.nareva.config.InitialModel;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.RecordsConfig;
 import org.nareva.config.Settings;
@@ -243,7 +243,9 @@ public final class TrainerTrial {
     Path file = config.getTrainer().map(TrainerConfig::trialModel).orElse(null);
     if (file == null) {
       Optional<InitialModel> initial = config.readInitialModel();
-      return initial.isPresent() ? initial.get().readValues() : ModelFile.createTensors(new float[dimension]);
+      return initial.isPresent()
+          ? initial.get().readValues()
+          : ModelFile.createTensors(new float[dimension]);
     }
     FloatTensors model = ModelFile.readFinite(file);
     if (model.values().length != dimension) {

@@ -79,7 +79,10 @@ final class DiskScanner {
   }
 
   private static boolean isCheckpoint(Version record) {
-    long interval = record.hasDelta() ? MAX_CHECKPOINT_INTERVAL : MAX_REPLAY_BYTES / Math.max(1, record.getAggregate().getSize());
+    long interval =
+        record.hasDelta()
+            ? MAX_CHECKPOINT_INTERVAL
+            : MAX_REPLAY_BYTES / Math.max(1, record.getAggregate().getSize());
     return record.getNumber() % Math.clamp(interval, 1, MAX_CHECKPOINT_INTERVAL) == 0;
   }
 
