@@ -15,6 +15,7 @@ import java.util.Arrays;
  * <p>Replicas, sites and audits must obtain the same bits, so a change needs a new mechanism.
  * journal/weight-deltas.md derives the constants. An instance is for one thread.
  */
+@SuppressWarnings("ByteBufferBackingArray") // Every code buffer is from allocateCode.
 public final class DeltaCode {
   public static final int BLOCK_LENGTH = 4096;
 
@@ -45,7 +46,7 @@ public final class DeltaCode {
    * the same range of {@code weights}.
    *
    * @param feedback has the block's previous feedback at its position, which this overwrites
-   * @param code a little-endian heap buffer, with {@link #MAX_BLOCK_SIZE} bytes remaining
+   * @param code from {@link #allocateCode}, with {@link #MAX_BLOCK_SIZE} bytes remaining
    * @throws IllegalArgumentException if the update is not finite, or absurdly large
    */
   public void encodeBlock(
@@ -72,7 +73,7 @@ public final class DeltaCode {
     }
   }
 
-  /** Returns a buffer for {@link #applyBlock}, which reads beyond its limit of {@code size}. */
+  /** Returns a buffer for codes. {@link #applyBlock} reads beyond its limit of {@code size}. */
   public static ByteBuffer allocateCode(int size) {
     return ByteBuffer.allocate(size + 2 * Long.BYTES).limit(size).order(ByteOrder.LITTLE_ENDIAN);
   }

@@ -9,7 +9,7 @@ public interface TensorInfo {
   Map<String, String> metadata();
 
   static TensorInfo of(TensorLayout layout, Map<String, String> metadata) {
-    record Info(TensorLayout layout, Map<String, String> metadata) implements TensorInfo {}
-    return new Info(layout, Map.copyOf(metadata));
+    record Header(TensorLayout layout, Map<String, String> metadata) implements TensorInfo {}
+    return new Header(layout, Map.copyOf(metadata));
   }
 }

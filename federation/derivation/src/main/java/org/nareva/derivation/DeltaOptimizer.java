@@ -163,7 +163,7 @@ public final class DeltaOptimizer {
     float[] update = new float[Segment.CHUNK_LENGTH];
     float[] weights = new float[Segment.CHUNK_LENGTH];
     ByteBuffer feedback = allocateBuffer(BLOCKS_PER_CHUNK * DeltaCode.FEEDBACK_SIZE);
-    ByteBuffer code = allocateBuffer(BLOCKS_PER_CHUNK * DeltaCode.MAX_BLOCK_SIZE);
+    ByteBuffer code = DeltaCode.allocateCode(BLOCKS_PER_CHUNK * DeltaCode.MAX_BLOCK_SIZE);
     ByteString.Output output = ByteString.newOutput(segment.length() / 3 + 1);
     for (int start = segment.start(); start < segment.end(); start += update.length) {
       int count = Math.min(update.length, segment.end() - start);
@@ -175,7 +175,7 @@ public final class DeltaOptimizer {
       if (hasFeedback) {
         ChannelChunks.readFully(previousState, feedbackOffset, feedback);
       } else {
-        Arrays.fill(feedback.array(), (byte) 0);
+        feedback.put(new byte[feedback.limit()]);
       }
       feedback.rewind();
       code.clear();
@@ -183,7 +183,7 @@ public final class DeltaOptimizer {
         int blockLength = Math.min(DeltaCode.BLOCK_LENGTH, count - offset);
         encoder.encodeBlock(update, weights, offset, blockLength, feedback, code);
       }
-      output.write(code.array(), 0, code.position());
+      output.write(code.array(), code.arrayOffset(), code.position());
       ChannelChunks.writeFully(nextState, feedbackOffset, feedback.flip());
       nextWeights.write(start, weights, 0, count);
     }

@@ -102,7 +102,7 @@ class DeltaOptimizerTest {
             index ->
                 switch (name) {
                   case "gaussian" -> random.nextGaussian();
-                  case "cauchy" -> random.nextGaussian() / random.nextGaussian();
+                  case "cauchy" -> Math.tan(Math.PI * random.nextDouble());
                   case "constant" -> 1;
                   case "half" ->
                       index % 2 == 0
