@@ -1,5 +1,7 @@
 package org.nareva.aggregator;
 
+import org.nareva.tensors.IntSource;
+import org.nareva.tensors.IntStore;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -68,12 +70,14 @@ public final class ScriptedLeader {
     GroupState state = getState();
     Round round = state.getRound();
     RoundSpec spec = replica.getSpec(round.getSpec());
+    var deriver = new VersionDeriver(replica);
+    int[] unmasked = new int[spec.getPaddedLength()];
     ManifestUnmasking.Outcome outcome;
     try (var holders = new KeyHolders(replica.config);
         var unmasking = new ManifestUnmasking(replica, holders, round)) {
-      outcome = unmasking.unmask(new RunningSum(replica).getTotal(round));
+      outcome = unmasking.unmask(sums -> deriver.unmaskTotal(round, sums, IntStore.wrap(unmasked)));
     }
-    int[] aggregate = outcome.result().aggregate();
+    int[] aggregate = unmasked;
     if (forgery == Forgery.AGGREGATE_WITH_EQUAL_FINGERPRINT) {
       aggregate =
           IntStream.of(addKernelVector(aggregate, spec)).map(spec.getModulus()::center).toArray();
@@ -81,11 +85,11 @@ public final class ScriptedLeader {
     if (forgery == Forgery.AGGREGATE) {
       aggregate[0]++;
     } else if (forgery == Forgery.KEY_SUM) {
-      outcome.result().keySum()[0] = spec.getModulus().reduce(outcome.result().keySum()[0] + 1L);
+      outcome.keySum()[0] = spec.getModulus().reduce(outcome.keySum()[0] + 1L);
     }
     KeySum keySum = VersionWriter.createKeySum(outcome);
     Version.Builder version =
-        new VersionDeriver(replica).deriveVersion(state, keySum, aggregate).toBuilder();
+        deriver.deriveVersion(state, keySum, IntSource.wrap(aggregate)).toBuilder();
     Version initial = Rounds.parseVersion(state.getVersions(0));
     if (forgery == Forgery.WEIGHTS) {
       version.setWeights(putChangedTensors(initial.getWeights()));

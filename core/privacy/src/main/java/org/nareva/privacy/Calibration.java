@@ -233,17 +233,22 @@ public record Calibration(
    * Tests whether the padded, centered {@code aggregate} can be a sum of that many contributions.
    */
   public boolean isWithinNormBound(int[] aggregate, int siteCount) {
-    if (aggregate.length < Ring.getPaddedLength(dimension) || siteCount < 1) {
-      throw new IllegalArgumentException(
-          "expected an aggregate padded from dimension %d and a positive siteCount, got length %d and %d"
-              .formatted(dimension, aggregate.length, siteCount));
-    }
     double squaredNorm = 0;
     for (int value : aggregate) {
       squaredNorm += (double) value * value;
     }
+    return isWithinNormBound(squaredNorm, aggregate.length, siteCount);
+  }
+
+  /** As {@link #isWithinNormBound(int[], int)}, for an aggregate of {@code length} values. */
+  public boolean isWithinNormBound(double squaredNorm, int length, int siteCount) {
+    if (length < Ring.getPaddedLength(dimension) || siteCount < 1) {
+      throw new IllegalArgumentException(
+          "expected an aggregate padded from dimension %d and a positive siteCount, got length %d and %d"
+              .formatted(dimension, length, siteCount));
+    }
     int maxError = findModulusSwitch().map(ModulusSwitch::getMaxError).orElse(0);
-    double rootLength = Math.sqrt(aggregate.length);
+    double rootLength = Math.sqrt(length);
     double noiseNorm =
         getStandardDeviation(siteCount) * (rootLength + TAIL_DEVIATIONS) + maxError * rootLength;
     double signalNorm =

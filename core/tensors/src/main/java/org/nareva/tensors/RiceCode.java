@@ -1,8 +1,5 @@
 package org.nareva.tensors;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -16,7 +13,7 @@ import java.nio.ByteOrder;
  * never change.
  */
 public final class RiceCode {
-  private static final int BLOCK_LENGTH = 4096;
+  public static final int BLOCK_LENGTH = 4096;
   private static final int WIDTH_BITS = 5;
   private static final int MAX_WIDTH = (1 << WIDTH_BITS) - 1;
 
@@ -33,42 +30,8 @@ public final class RiceCode {
     return 5L * valueCount + 1;
   }
 
-  /** Each block is padded to whole bytes. */
-  public static void writeValues(OutputStream output, int[] values) throws IOException {
-    int maxBlockSize = (int) computeMaxSize(BLOCK_LENGTH) + Long.BYTES;
-    byte[] bytes = new byte[8 * maxBlockSize];
-    int size = 0;
-    for (int start = 0; start < values.length; start += BLOCK_LENGTH) {
-      size = encodeBlock(values, start, Math.min(start + BLOCK_LENGTH, values.length), bytes, size);
-      if (size > bytes.length - maxBlockSize) {
-        output.write(bytes, 0, size);
-        size = 0;
-      }
-    }
-    output.write(bytes, 0, size);
-  }
-
-  /**
-   * Reads a stream of {@code size} bytes.
-   *
-   * @throws IllegalArgumentException unless it holds exactly {@code valueCount} values
-   */
-  public static int[] readValues(InputStream input, int size, int valueCount) throws IOException {
-    byte[] bytes = new byte[size + 2 * Long.BYTES];
-    requireValid(input.readNBytes(bytes, 0, size) == size);
-    int[] values = new int[valueCount];
-    int offset = 0;
-    for (int start = 0; start < valueCount; start += BLOCK_LENGTH) {
-      offset =
-          decodeBlock(
-              bytes, offset, size, values, start, Math.min(start + BLOCK_LENGTH, valueCount));
-    }
-    requireValid(offset == size);
-    return values;
-  }
-
-  /** Returns the offset after the block. */
-  private static int encodeBlock(int[] values, int start, int end, byte[] bytes, int startOffset) {
+  /** Returns the offset after the block, which is padded to whole bytes. Overwrites 8 more. */
+  public static int encodeBlock(int[] values, int start, int end, byte[] bytes, int startOffset) {
     int width = chooseWidth(values, start, end);
     int offset = startOffset;
     long bits = width;
@@ -99,8 +62,8 @@ public final class RiceCode {
     return Long.SIZE - 1 - Long.numberOfLeadingZeros(mean | 1);
   }
 
-  /** Returns the offset after the block. */
-  private static int decodeBlock(
+  /** Returns the offset after the block. {@code bytes} must have 16 more than {@code size}. */
+  public static int decodeBlock(
       byte[] bytes, int offset, int size, int[] values, int start, int end) {
     int width = bytes[offset] & MAX_WIDTH;
     long position = (long) offset * Byte.SIZE + WIDTH_BITS;
@@ -129,7 +92,7 @@ public final class RiceCode {
     return Integer.toUnsignedLong((value << 1) ^ (value >> 31));
   }
 
-  private static void requireValid(boolean condition) {
+  static void requireValid(boolean condition) {
     if (!condition) {
       throw new IllegalArgumentException(
           "the Rice code does not hold the expected number of values");

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import org.nareva.masking.Segment;
 import org.nareva.tensors.SafetensorsHeader.Entry;
 import org.nareva.tensors.TensorLayout.Tensor;
 
@@ -129,12 +130,22 @@ public final class Safetensors {
 
   /** Writes a file with one I32 vector. */
   public static void writeInts(OutputStream output, String name, int[] values) throws IOException {
-    SafetensorsHeader.write(
-        output, TensorLayout.ofVector(name, values.length), DataType.I32, Map.of());
-    writeChunks(
-        output,
-        values.length,
-        (chunk, index, count) -> chunk.asIntBuffer().put(values, index, count));
+    writeInts(output, name, IntSource.wrap(values));
+  }
+
+  public static void writeInts(OutputStream output, String name, IntSource values)
+      throws IOException {
+    int length = values.getLength();
+    SafetensorsHeader.write(output, TensorLayout.ofVector(name, length), DataType.I32, Map.of());
+    int[] buffer = new int[Math.min(Segment.CHUNK_LENGTH, length)];
+    ByteBuffer chunk =
+        ByteBuffer.allocate(buffer.length * Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    for (int start = 0; start < length; start += buffer.length) {
+      int count = Math.min(buffer.length, length - start);
+      values.read(start, buffer, 0, count);
+      chunk.asIntBuffer().put(buffer, 0, count);
+      output.write(chunk.array(), chunk.arrayOffset(), count * Integer.BYTES);
+    }
   }
 
   private static TensorLayout createFloatLayout(SafetensorsHeader header)

@@ -70,6 +70,15 @@ public final class SegmentPool {
   /** Runs {@code consumer} on the calling thread, in order, while later segments are produced. */
   public static <T> void mapInOrder(
       List<Segment> segments, Producer<T> producer, Consumer<T> consumer) throws IOException {
+    mapInOrder(segments, MAX_PENDING_COUNT, producer, consumer);
+  }
+
+  /**
+   * Holds at most {@code maxPendingCount} results, for a heap that does not grow with the cores.
+   */
+  public static <T> void mapInOrder(
+      List<Segment> segments, int maxPendingCount, Producer<T> producer, Consumer<T> consumer)
+      throws IOException {
     if (segments.size() == 1 || isPoolThread()) {
       for (Segment segment : segments) {
         checkInterrupt();
@@ -82,7 +91,7 @@ public final class SegmentPool {
     Iterator<Segment> unsubmitted = segments.iterator();
     try {
       for (Segment segment : segments) {
-        while (pending.size() < MAX_PENDING_COUNT && unsubmitted.hasNext()) {
+        while (pending.size() < maxPendingCount && unsubmitted.hasNext()) {
           pending.add(submitTask(unsubmitted.next(), producer, hasEnded));
         }
         checkInterrupt();

@@ -3,6 +3,10 @@ package org.nareva.tensors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.masking.Segment;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -14,6 +18,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RiceCodeTest {
+  @TempDir Path directory;
+
   @Test
   void restoresValuesOfEveryMagnitudeWithOutliers() throws IOException {
     var random = new Random(1);
@@ -30,6 +36,22 @@ class RiceCodeTest {
         assertThat((long) code.length).isLessThanOrEqualTo(RiceCode.computeMaxSize(length));
         assertThat(decodeValues(code, length)).isEqualTo(values);
       }
+    }
+  }
+
+  @Test
+  void readsAnyRangeOfSeveralSegments() throws IOException {
+    var random = new Random(1);
+    int[] values = random.ints(2 * Segment.LENGTH + 5000, -9000, 9000).toArray();
+    Path file = Files.write(directory.resolve("code"), encodeValues(values));
+
+    IntSource source = RiceFile.openValues(file, values.length);
+
+    assertThat(Arrays.mismatch(source.toArray(), values)).isEqualTo(-1);
+    for (int start : List.of(1, Segment.LENGTH - 7, values.length - 70_000)) {
+      int[] range = new int[70_003];
+      source.read(start, range, 3, 70_000);
+      assertThat(Arrays.mismatch(range, 3, range.length, values, start, start + 70_000)).isEqualTo(-1);
     }
   }
 
@@ -66,11 +88,11 @@ class RiceCodeTest {
 
   private static byte[] encodeValues(int[] values) throws IOException {
     var output = new ByteArrayOutputStream();
-    RiceCode.writeValues(output, values);
+    RiceFile.writeValues(output, IntSource.wrap(values));
     return output.toByteArray();
   }
 
-  private static int[] decodeValues(byte[] code, int length) throws IOException {
-    return RiceCode.readValues(new ByteArrayInputStream(code), code.length, length);
+  private int[] decodeValues(byte[] code, int length) throws IOException {
+    return RiceFile.openValues(Files.write(directory.resolve("code"), code), length).toArray();
   }
 }

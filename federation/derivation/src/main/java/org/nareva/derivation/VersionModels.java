@@ -1,5 +1,6 @@
 package org.nareva.derivation;
 
+import org.nareva.tensors.IntSource;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -88,7 +89,7 @@ public final class VersionModels {
     return label.equals(expected.getLabel()) || (isOptional && label.isEmpty());
   }
 
-  public static boolean matchesAggregate(Version version, int[] aggregate) throws IOException {
+  public static boolean matchesAggregate(Version version, IntSource aggregate) throws IOException {
     MessageDigest digest = Hashes.createDigest();
     Safetensors.writeInts(
         new DigestOutputStream(OutputStream.nullOutputStream(), digest), "aggregate", aggregate);

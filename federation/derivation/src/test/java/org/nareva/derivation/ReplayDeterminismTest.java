@@ -3,6 +3,8 @@ package org.nareva.derivation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.nareva.tensors.IntSource;
+import org.nareva.documents.PackedAggregate;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -96,7 +98,7 @@ class ReplayDeterminismTest {
         Arrays.setAll(
             aggregate, index -> random.nextInt(2 * limit) + (index % 97 == 0 ? 6 * limit : -limit));
         try (OutputStream output = Files.newOutputStream(path.resolve("aggregate-" + round))) {
-          PayloadFormat.writeAggregate(output, spec, aggregate);
+          PackedAggregate.write(output, spec, IntSource.wrap(aggregate));
         }
       }
     }
@@ -160,7 +162,7 @@ class ReplayDeterminismTest {
         RoundSpec spec =
             RoundSpec.verify(
                 ByteString.copyFrom(Files.readAllBytes(path.resolve("spec-" + round))), roster);
-        int[] aggregate = PayloadFormat.readAggregate(path.resolve("aggregate-" + round), spec);
+        int[] aggregate = PackedAggregate.open(path.resolve("aggregate-" + round), spec).toArray();
         Header.Builder header = Header.newBuilder().setTotalSpent(round * spec.getCost());
         List<Header> headers =
             roster.getSites().stream().map(site -> header.setSiteId(site.id()).build()).toList();

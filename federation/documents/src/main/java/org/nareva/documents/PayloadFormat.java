@@ -5,18 +5,15 @@ import static org.nareva.documents.Documents.require;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import org.nareva.masking.ExpandedMask;
 import org.nareva.masking.Fingerprint;
 import org.nareva.masking.Mask;
-import org.nareva.masking.Modulus;
 import org.nareva.masking.Packing;
 import org.nareva.masking.Ring;
 import org.nareva.masking.Segment;
@@ -27,7 +24,6 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.SiteShares;
 import org.nareva.tensors.ChannelChunks;
-import org.nareva.tensors.RiceCode;
 import org.nareva.tensors.SegmentPool;
 
 /**
@@ -152,61 +148,6 @@ public final class PayloadFormat {
           kind,
           (values, offset, count) -> Vectors.add(spec.getModulus(), sum, offset, values, 0, count));
     }
-  }
-
-  /**
-   * Writes {@code aggregate}, whose values are centered. Format 2 packed its residues as in a
-   * summary.
-   */
-  public static void writeAggregate(OutputStream output, RoundSpec spec, int[] aggregate)
-      throws IOException {
-    if (usesRiceCode(spec)) {
-      RiceCode.writeValues(output, aggregate);
-      return;
-    }
-    int modulus = spec.getModulus().getValue();
-    writeVector(
-        output,
-        spec,
-        PayloadKind.SUMMARY,
-        aggregate,
-        (values, _, count) -> {
-          for (int index = 0; index < count; index++) {
-            values[index] += (values[index] >> 31) & modulus;
-          }
-        });
-  }
-
-  /** Reads a file of {@link #writeAggregate}. */
-  public static int[] readAggregate(Path file, RoundSpec spec) throws IOException {
-    if (usesRiceCode(spec)) {
-      long size = Files.size(file);
-      Documents.requireSize(
-          size, RiceCode.computeMaxSize(spec.getPaddedLength()), "packed aggregate");
-      try (InputStream input = Files.newInputStream(file)) {
-        return RiceCode.readValues(input, Math.toIntExact(size), spec.getPaddedLength());
-      }
-    }
-    Modulus modulus = spec.getModulus();
-    int[] aggregate = new int[spec.getPaddedLength()];
-    try (FileChannel channel = FileChannel.open(file)) {
-      Documents.requireSize(
-          channel.size(), spec.getVectorSize(PayloadKind.SUMMARY), "packed aggregate");
-      readVector(
-          channel,
-          spec,
-          PayloadKind.SUMMARY,
-          (values, offset, count) -> {
-            for (int index = 0; index < count; index++) {
-              aggregate[offset + index] = modulus.center(values[index]);
-            }
-          });
-    }
-    return aggregate;
-  }
-
-  private static boolean usesRiceCode(RoundSpec spec) {
-    return spec.getMessage().getMechanism() > RoundSpec.FORMAT_2_MECHANISM;
   }
 
   /** Reads the trailer of a payload of {@code siteCount} sites that was verified earlier. */

@@ -106,11 +106,15 @@ public final class KernelStress {
     return bytes;
   }
 
-  private static int[] roundTripRiceCode() throws IOException {
-    var output = new ByteArrayOutputStream();
-    RiceCode.writeValues(output, VALUES);
-    return RiceCode.readValues(
-        new ByteArrayInputStream(output.toByteArray()), output.size(), LENGTH);
+  private static int[] roundTripRiceCode() {
+    byte[] bytes = new byte[(int) RiceCode.computeMaxSize(LENGTH) + 2 * Long.BYTES];
+    int[] values = new int[LENGTH];
+    for (int start = 0; start < LENGTH; start += RiceCode.BLOCK_LENGTH) {
+      int end = Math.min(LENGTH, start + RiceCode.BLOCK_LENGTH);
+      int size = RiceCode.encodeBlock(VALUES, start, end, bytes, 0);
+      var _ = RiceCode.decodeBlock(bytes, 0, size, values, start, end);
+    }
+    return values;
   }
 
   private static int[] roundTripSafetensors() throws IOException {

@@ -1,11 +1,16 @@
 package org.nareva.documents;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nareva.documents.testing.TestFederation.MODEL_HASH;
 import static org.nareva.documents.testing.TestFederation.createRandom;
 import static org.nareva.documents.testing.TestFederation.getHeaders;
 import static org.nareva.documents.testing.TestFederation.sumMasked;
 
+import java.io.IOException;
+import org.nareva.tensors.IntSource;
+import org.nareva.tensors.IntStore;
+import org.nareva.protocol.RefusedException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +33,7 @@ class UnmaskingTest {
   private final int[] keySum = new int[Ring.DEGREE];
   private final Map<Integer, int[]> shareSums = new HashMap<>();
   private final int[] maskedTotal = sumMasked(spec, contributions);
+  private final int[] aggregate = new int[maskedTotal.length];
   private List<Header> headers = getHeaders(contributions);
 
   @BeforeAll
@@ -54,24 +60,22 @@ class UnmaskingTest {
   }
 
   @Test
-  void recoversExactSumDespiteAnyTwoWrongShareSums() {
+  void recoversExactSumDespiteAnyTwoWrongShareSums() throws IOException {
     for (int first = 1; first <= 7; first++) {
       for (int second = first + 1; second <= 7; second++) {
         Map<Integer, int[]> answers = new HashMap<>(shareSums);
         answers.put(first, new int[Ring.DEGREE]);
         answers.put(second, keySum);
 
-        var result = Unmasking.unmask(maskedTotal, answers, spec, headers).orElseThrow();
-
-        assertThat(result.aggregate()).isEqualTo(TestFederation.sumReleases(contributions));
-        assertThat(result.keySum()).isEqualTo(keySum);
+        assertThat(unmask(answers).orElseThrow()).isEqualTo(keySum);
+        assertThat(aggregate).isEqualTo(TestFederation.sumReleases(contributions));
       }
     }
     assertThat(maskedTotal).isEqualTo(sumMasked(spec, contributions));
   }
 
   @Test
-  void ignoresMalformedShareSumsAndUnknownPoints() {
+  void ignoresMalformedShareSumsAndUnknownPoints() throws IOException {
     shareSums.put(0, keySum);
     shareSums.put(1, new int[3]);
     shareSums.get(2)[0] = -1;
@@ -82,7 +86,7 @@ class UnmaskingTest {
   }
 
   @Test
-  void failsWithThreeWrongShareSums() {
+  void failsWithThreeWrongShareSums() throws IOException {
     for (int point = 1; point <= 3; point++) {
       shareSums.put(point, spec.createMask().sampleKey(createRandom("wrong " + point)));
     }
@@ -94,11 +98,11 @@ class UnmaskingTest {
   void fingerprintDetectsAnErrorTooSmallForTheNormCheck() {
     maskedTotal[17] = spec.getModulus().reduce(maskedTotal[17] + 1L);
 
-    assertThat(unmask()).isEmpty();
+    assertThatThrownBy(this::unmask).isInstanceOf(RefusedException.class).hasMessageContaining("fingerprint");
   }
 
   @Test
-  void normCheckDetectsKeySumOfAnotherList() {
+  void normCheckDetectsKeySumOfAnotherList() throws IOException {
     int[] removed = contributions.getLast().masked();
     for (int i = 0; i < removed.length; i++) {
       maskedTotal[i] = spec.getModulus().reduce((long) maskedTotal[i] - removed[i]);
@@ -108,7 +112,11 @@ class UnmaskingTest {
     assertThat(unmask()).isEmpty();
   }
 
-  private Optional<Unmasking.Result> unmask() {
-    return Unmasking.unmask(maskedTotal, shareSums, spec, headers);
+  private Optional<int[]> unmask() throws IOException {
+    return unmask(shareSums);
+  }
+
+  private Optional<int[]> unmask(Map<Integer, int[]> answers) throws IOException {
+    return Unmasking.unmask(IntSource.wrap(maskedTotal), answers, spec, headers, IntStore.wrap(aggregate));
   }
 }

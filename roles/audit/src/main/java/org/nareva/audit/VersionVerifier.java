@@ -2,6 +2,8 @@ package org.nareva.audit;
 
 import static org.nareva.audit.ViolationException.require;
 
+import org.nareva.tensors.IntSource;
+import org.nareva.documents.PackedAggregate;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
@@ -159,9 +161,9 @@ final class VersionVerifier {
         "the sites trained from a model other than the weights of version %d",
         number - 1);
 
-    int[] aggregate = runCheck(Rule.AGGREGATE, () -> verifyAggregate(manifest));
+    IntSource aggregate = runCheck(Rule.AGGREGATE, () -> verifyAggregate(manifest));
     ServerStep step =
-        ServerStep.create(roster, manifest.getSpec(), aggregate, manifest.getHeaders());
+        ServerStep.create(roster, manifest.getSpec(), aggregate.toArray(), manifest.getHeaders());
     Optional<FloatTensors> state =
         previous.isPacked()
             ? TaskFailures.awaitResult(previous.recomputedState())
@@ -333,18 +335,18 @@ final class VersionVerifier {
     require(isEqual, number, Rule.RECORD, "the JSON contributions differ from the manifest");
   }
 
-  private int[] verifyAggregate(RoundManifest manifest) throws IOException {
-    int[] aggregate =
+  private IntSource verifyAggregate(RoundManifest manifest) throws IOException {
+    IntSource aggregate =
         published.isPacked()
-            ? PayloadFormat.readAggregate(getFile(Artifact.PACKED_AGGREGATE), manifest.getSpec())
-            : Safetensors.readInts(getFile(Artifact.AGGREGATE), "aggregate");
+            ? PackedAggregate.open(getFile(Artifact.PACKED_AGGREGATE), manifest.getSpec())
+            : IntSource.wrap(Safetensors.readInts(getFile(Artifact.AGGREGATE), "aggregate"));
     require(
         !published.isPacked() || VersionModels.matchesAggregate(version, aggregate),
         number,
         Rule.AGGREGATE,
         "its aggregate differs from its packed aggregate");
     int[] keySum = Safetensors.readInts(getFile(Artifact.KEY_SUM), "key_sum");
-    var _ = Unmasking.verifyAggregate(aggregate, keySum, manifest);
+    Unmasking.verifyAggregate(aggregate, keySum, manifest);
     return aggregate;
   }
 

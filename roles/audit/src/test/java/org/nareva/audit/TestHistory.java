@@ -1,5 +1,7 @@
 package org.nareva.audit;
 
+import org.nareva.tensors.IntSource;
+import org.nareva.documents.PackedAggregate;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -156,7 +158,7 @@ final class TestHistory {
             .setApprovals(putFile("approvals", approvals.build().toByteArray()));
     if (packsAggregates) {
       var packed = new ByteArrayOutputStream();
-      PayloadFormat.writeAggregate(packed, spec, aggregate);
+      PackedAggregate.write(packed, spec, IntSource.wrap(aggregate));
       record.setPackedAggregate(putFile("packed_aggregate", packed.toByteArray()));
     }
     round.editRecord.accept(record);

@@ -8,6 +8,9 @@ import static org.nareva.documents.testing.TestFederation.sumReleases;
 import static org.nareva.keyholder.TestRound.ROUND;
 import static org.nareva.keyholder.TestRound.createDelivery;
 
+import java.io.IOException;
+import org.nareva.tensors.IntSource;
+import org.nareva.tensors.IntStore;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -42,7 +45,7 @@ class KeyHolderStateTest {
   }
 
   @Test
-  void fiveHoldersUnmaskExactlyTheListedSites() {
+  void fiveHoldersUnmaskExactlyTheListedSites() throws IOException {
     round.deliverAllShares();
     Approvals approvals = round.collectApprovals(manifest, 2, 7).build();
     Map<Integer, int[]> shareSums = new HashMap<>();
@@ -51,10 +54,12 @@ class KeyHolderStateTest {
       shareSums.put(index + 1, sum.getValuesList().stream().mapToInt(Integer::intValue).toArray());
     }
 
-    var result =
-        Unmasking.unmask(sumMasked(round.spec, listed), shareSums, round.spec, getHeaders(listed));
+    int[] total = sumMasked(round.spec, listed);
+    var keySum =
+        Unmasking.unmask(IntSource.wrap(total.clone()), shareSums, round.spec, getHeaders(listed), IntStore.wrap(total));
 
-    assertThat(result.orElseThrow().aggregate()).isEqualTo(sumReleases(listed));
+    assertThat(keySum).isPresent();
+    assertThat(total).isEqualTo(sumReleases(listed));
   }
 
   @Test

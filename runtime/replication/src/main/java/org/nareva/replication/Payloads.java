@@ -55,6 +55,12 @@ public interface Payloads {
    */
   Path getFile(BlobId id) throws IOException;
 
+  /**
+   * As {@link #getFile}, but only this replica's own hash counts. A follower accepts a push on the
+   * leader's checksum, which a dishonest leader can forge.
+   */
+  Path getHashed(BlobId id) throws IOException;
+
   /** Returns the ids of the peers that report a complete copy of {@code id}, or do not answer. */
   Set<String> findPossibleHolders(BlobId id) throws InterruptedException;
 

@@ -1,5 +1,8 @@
 package org.nareva.simulation;
 
+import java.io.IOException;
+import org.nareva.tensors.IntSource;
+import org.nareva.tensors.IntStore;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -250,13 +253,18 @@ final class NationalLeader extends Leader {
       GroupState sealed, ByteString manifest, Map<Integer, int[]> shareSums) {
     Round round = sealed.getRound();
     List<Header> headers = SiteHeader.parseAll(Rounds.getAcceptedHeaders(round));
-    Optional<Unmasking.Result> result =
-        Unmasking.unmask(
-            sumPayloads(round).vector(), shareSums, world.verifySpec(round.getSpec()), headers);
+    RoundSpec spec = world.verifySpec(round.getSpec());
+    int[] aggregate = new int[spec.getPaddedLength()];
+    boolean isUnmasked;
+    try {
+      IntSource total = IntSource.wrap(sumPayloads(round).vector());
+      isUnmasked = Unmasking.unmask(total, shareSums, spec, headers, IntStore.wrap(aggregate)).isPresent();
+    } catch (IOException | RefusedException _) {
+      isUnmasked = false;
+    }
     // Every simulated site is honest, so only a bug can cause an integrity failure.
     scheduler.checkRule(
-        Rule.P2_EXACT_SUM, result.isPresent(), "round %d does not unmask", round.getNumber());
-    int[] aggregate = result.orElseThrow().aggregate();
+        Rule.P2_EXACT_SUM, isUnmasked, "round %d does not unmask", round.getNumber());
     int[] published =
         scheduler.mutation == Mutation.REPEAT_PREVIOUS_AGGREGATE && previousAggregate != null
             ? previousAggregate

@@ -4,7 +4,6 @@ import java.util.List;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.privacy.Budget;
 import org.nareva.privacy.Calibration;
-import org.nareva.privacy.Release;
 import org.nareva.protocol.v1.FailureCount;
 
 /**
@@ -32,11 +31,11 @@ public final class TrainerFailures {
 
   private TrainerFailures() {}
 
-  /** Reads the count from {@code aggregate}, the sum of {@code siteCount} releases. */
+  /** {@code failureSum} is the failure coordinate of the sum of {@code siteCount} releases. */
   public static FailureCount readCount(
-      int[] aggregate, int siteCount, Calibration calibration, Budget budget) {
+      int failureSum, int siteCount, Calibration calibration, Budget budget) {
     return FailureCount.newBuilder()
-        .setEstimate(Release.estimateFailureCount(aggregate, calibration))
+        .setEstimate(failureSum * calibration.getUnit())
         .setStandardDeviation(calibration.getStandardDeviation(siteCount) * calibration.getUnit())
         .setBudgetShare(1.0 / budget.plannedRounds())
         .build();

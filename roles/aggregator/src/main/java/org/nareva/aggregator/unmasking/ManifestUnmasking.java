@@ -27,14 +27,12 @@ import org.nareva.documents.HolderKey;
 import org.nareva.documents.ManifestApprovals;
 import org.nareva.documents.RoundManifest;
 import org.nareva.documents.RoundSpec;
-import org.nareva.documents.SiteHeader;
 import org.nareva.documents.Unmasking;
 import org.nareva.masking.Ring;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Approvals;
 import org.nareva.protocol.v1.ApproveRequest;
-import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.UnmaskRequest;
@@ -46,7 +44,15 @@ import org.nareva.protocol.v1.UnmaskRequest;
  * its share sum. Holders repeat their answers, so a new leader can start over.
  */
 public final class ManifestUnmasking implements AutoCloseable {
-  public record Outcome(ByteString manifest, Approvals approvals, Unmasking.Result result) {}
+  /** {@code keySum} is the sum of the listed sites' mask keys. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  public record Outcome(Approvals approvals, int[] keySum) {}
+
+  /** Applies {@link Unmasking#unmask} to the round's total. */
+  @FunctionalInterface
+  public interface Unmasker {
+    Optional<int[]> unmaskTotal(Map<Integer, int[]> shareSumsByPoint) throws IOException;
+  }
 
   private sealed interface Reply {}
 
@@ -103,8 +109,7 @@ public final class ManifestUnmasking implements AutoCloseable {
    *
    * @throws RefusedException TOO_FEW_KEY_HOLDERS or INTEGRITY_FAILURE: the round must be refused
    */
-  public Outcome unmask(int[] maskedTotal) throws InterruptedException {
-    List<Header> headers = SiteHeader.parseAll(Rounds.getAcceptedHeaders(round));
+  public Outcome unmask(Unmasker unmasker) throws IOException, InterruptedException {
     Approvals.Builder approvals = Approvals.newBuilder();
     Map<Integer, int[]> shareSums = new HashMap<>();
     Map<String, String> failures = new TreeMap<>();
@@ -127,12 +132,12 @@ public final class ManifestUnmasking implements AutoCloseable {
           activeCount--;
           shareSums.put(
               unmasked.point(), unmasked.shareSum().stream().mapToInt(value -> value).toArray());
-          Optional<Unmasking.Result> result =
+          Optional<int[]> keySum =
               shareSums.size() < Roster.KEY_THRESHOLD
                   ? Optional.empty()
-                  : Unmasking.unmask(maskedTotal, shareSums, spec, headers);
-          if (result.isPresent()) {
-            return new Outcome(manifest, quorum.join(), result.get());
+                  : unmasker.unmaskTotal(shareSums);
+          if (keySum.isPresent()) {
+            return new Outcome(quorum.join(), keySum.get());
           }
         }
         case Unopenable report -> shareReports.put(report.holderId(), report.siteIds());
@@ -148,7 +153,7 @@ public final class ManifestUnmasking implements AutoCloseable {
     if (shareSums.size() >= Roster.KEY_THRESHOLD) {
       throw new RefusedException(
           Reason.INTEGRITY_FAILURE,
-          "no 5 of %d share sums unmask a total that passes the fingerprint and norm checks"
+          "no 5 of %d share sums unmask a total that passes the norm check"
               .formatted(shareSums.size()));
     }
     throw new RefusedException(

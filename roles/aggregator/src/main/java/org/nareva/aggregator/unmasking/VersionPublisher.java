@@ -11,6 +11,7 @@ import org.nareva.aggregator.versions.VersionDeriver;
 import org.nareva.aggregator.versions.VersionWriter;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.tensors.ScratchInts;
 
 /** Unmasks a sealed round and saves its version, or commits its refusal. */
 public final class VersionPublisher {
@@ -47,11 +48,20 @@ public final class VersionPublisher {
               number, Reason.INVALID_SIGNATURE, "a summary of format 1 has no signature"));
       return;
     }
+    try (ScratchInts aggregate = deriver.createAggregate(replica.getSpec(round.getSpec()))) {
+      unmaskAndSave(state, aggregate);
+    }
+  }
+
+  private void unmaskAndSave(GroupState state, ScratchInts aggregate)
+      throws IOException, InterruptedException {
+    Round round = state.getRound();
+    long number = round.getNumber();
     ManifestUnmasking.Outcome outcome;
     try (ManifestUnmasking unmasking = new ManifestUnmasking(replica, keyHolders, round)) {
-      int[] maskedTotal = deriver.getMaskedTotal(round);
+      deriver.fetchSummaries(round);
       try {
-        outcome = unmasking.unmask(maskedTotal);
+        outcome = unmasking.unmask(shareSums -> deriver.unmaskTotal(round, shareSums, aggregate));
       } catch (RefusedException e) {
         // Summaries that each had a quorum of holders may have none in common.
         shareRelay.commitVerdict(
@@ -62,7 +72,7 @@ public final class VersionPublisher {
     }
     long vectorSize = (long) Float.BYTES * replica.getRoster().getSettings().dimension();
     try (var _ = replica.work.startOperation(SAVE_VECTOR_COUNT * vectorSize)) {
-      versionWriter.saveNext(state, outcome, deriver);
+      versionWriter.saveNext(state, outcome, aggregate, deriver);
     }
   }
 }

@@ -1,5 +1,11 @@
 package org.nareva.aggregator.unmasking;
 
+import org.nareva.masking.Segment;
+import org.nareva.tensors.ScratchInts;
+import org.nareva.tensors.Safetensors;
+import org.nareva.documents.Unmasking;
+import org.nareva.documents.PackedAggregate;
+import org.nareva.aggregator.versions.VersionDeriver;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -26,6 +32,8 @@ import org.nareva.tensors.FloatTensors;
  * Before the JIT has compiled them they take 15 times as long: journal/round-time.md.
  */
 public final class WarmUp {
+  private static final int MAX_VALUE_COUNT = 4 * Segment.LENGTH;
+
   private final LocalReplica replica;
   private final AtomicBoolean started = new AtomicBoolean();
 
@@ -65,7 +73,7 @@ public final class WarmUp {
     int[] values = new int[length];
     Packing packing = spec.createPacking(PayloadKind.SUMMARY);
     ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(packing.getPackedSize(length)));
-    for (int offset = 0; offset < spec.getPaddedLength(); offset += length) {
+    for (int offset = 0; offset < Math.min(MAX_VALUE_COUNT, spec.getPaddedLength()); offset += length) {
       packing.pack(sum, 0, length, buffer.clear());
       packing.unpack(buffer.flip(), values, 0, length);
       Vectors.add(spec.getModulus(), sum, 0, values, 0, length);
@@ -73,13 +81,18 @@ public final class WarmUp {
   }
 
   private void runPublication(RoundSpec spec, FloatTensors previousState) throws IOException {
-    int[] total = sampleResidues(spec, spec.getPaddedLength());
-    var _ = spec.createFingerprint().compute(total);
-    spec.createMask().remove(total, Arrays.copyOf(total, Ring.DEGREE));
+    int length = Math.min(MAX_VALUE_COUNT, spec.getPaddedLength());
+    try (var values = new ScratchInts(VersionDeriver.getScratchDirectory(replica), length)) {
+      int[] residues = sampleResidues(spec, Segment.CHUNK_LENGTH);
+      for (int start = 0; start < length; start += residues.length) {
+        values.write(start, residues, 0, Math.min(residues.length, length - start));
+      }
+      Unmasking.warmUp(values, spec);
+      PackedAggregate.write(OutputStream.nullOutputStream(), spec, values);
+      Safetensors.writeInts(OutputStream.nullOutputStream(), "aggregate", values);
+    }
     int siteCount = spec.getCalibration().floor();
-    var _ = spec.getCalibration().isWithinNormBound(total, siteCount);
-    PayloadFormat.writeAggregate(OutputStream.nullOutputStream(), spec, total);
-    Arrays.fill(total, 0); // The weights stay sparse, so they have a training copy.
+    int[] total = new int[spec.getPaddedLength()]; // The weights stay sparse, with a training copy.
     var step =
         ServerStep.createUnweighted(
             replica.getRoster().getSettings(),

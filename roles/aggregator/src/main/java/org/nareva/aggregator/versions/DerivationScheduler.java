@@ -77,7 +77,7 @@ public final class DerivationScheduler implements AutoCloseable {
     }
     cacheLatestVersion(state);
     if (!Rounds.isInProgress(round) || round.getSpec().isEmpty()) {
-      deriver.total.releaseVector();
+      deriver.total.releaseSum();
       return IDLE_TIMEOUT;
     }
     List<Summary> accepted = Derivations.getAcceptedSummaries(round);

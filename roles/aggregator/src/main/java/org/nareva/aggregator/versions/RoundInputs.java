@@ -1,5 +1,7 @@
 package org.nareva.aggregator.versions;
 
+import org.nareva.tensors.IntSource;
+import org.nareva.documents.PackedAggregate;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -23,8 +25,7 @@ import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.Safetensors;
 
 /** What determines a round's version, apart from the previous optimizer state. */
-@SuppressWarnings("ArrayRecordComponent") // Too large to copy, and never compared.
-record RoundInputs(Roster roster, RoundManifest manifest, int[] aggregate) {
+record RoundInputs(Roster roster, RoundManifest manifest, IntSource aggregate) {
   /** By hash. Verifying a roster takes longer than a step of a replay. */
   private static final ResultCache<BlobRef, Roster> OLDER_ROSTERS = new ResultCache<>(2);
 
@@ -36,12 +37,12 @@ record RoundInputs(Roster roster, RoundManifest manifest, int[] aggregate) {
     Path aggregateFile =
         replica.getPayloads().getVerified(Blobs.toId(version.getPackedAggregate()));
     return new RoundInputs(
-        roster, manifest, PayloadFormat.readAggregate(aggregateFile, manifest.getSpec()));
+        roster, manifest, PackedAggregate.open(aggregateFile, manifest.getSpec()));
   }
 
   /** Overwrites the values of {@code previousState}. */
   Checkpoint applyStep(FloatTensors previousState) throws IOException {
-    return ServerStep.create(roster, manifest.getSpec(), aggregate, manifest.getHeaders())
+    return ServerStep.create(roster, manifest.getSpec(), aggregate.toArray(), manifest.getHeaders())
         .apply(previousState)
         .withDescription(ModelDescriptions.create(roster, Privacy.NOISED));
   }

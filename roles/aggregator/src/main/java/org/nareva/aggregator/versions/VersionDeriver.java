@@ -2,6 +2,16 @@ package org.nareva.aggregator.versions;
 
 import static org.nareva.aggregator.versions.VersionFiles.THREADS;
 
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import org.nareva.documents.PackedAggregate;
+import org.nareva.documents.SiteHeader;
+import org.nareva.protocol.v1.Header;
+import org.nareva.storage.DurableFiles;
+import org.nareva.tensors.IntSource;
+import org.nareva.tensors.IntStore;
+import org.nareva.tensors.ScratchInts;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -44,8 +54,8 @@ import org.nareva.tensors.Safetensors;
  * state. The leader commits the resulting record, and every replica compares it with its own.
  * Thread-safe.
  *
- * <p>The record needs only hashes. The files are written meanwhile: the inputs to the payload
- * store, and the model to the cache.
+ * <p>The inputs are written to the payload store during the server step, and the model to the
+ * cache.
  */
 public final class VersionDeriver {
   private static final int MAX_CACHED_VERSION_COUNT = 4;
@@ -53,8 +63,7 @@ public final class VersionDeriver {
   /** With the group's state, these determine a version. */
   private record Key(Version position, KeySum keySum) {}
 
-  private record Derivation(
-      Version version, Future<?> signatureCheck, List<Future<BlobId>> inputWrites) {}
+  private record Derivation(Version version, Future<?> signatureCheck) {}
 
   private record LoadedState(BlobRef file, FloatTensors tensors) {}
 
@@ -69,13 +78,34 @@ public final class VersionDeriver {
   public VersionDeriver(LocalReplica replica) throws IOException {
     this.replica = replica;
     derivedFiles = new DerivedFiles(replica);
-    total = new SummaryTotal(replica.getPayloads());
+    total = new SummaryTotal(replica.getPayloads(), getScratchDirectory(replica));
   }
 
-  /** Returns the sum of a sealed round's summaries. The caller must not modify it. */
-  public int[] getMaskedTotal(Round round) throws IOException {
-    return total.getTotal(
-        replica.getSpec(round.getSpec()), Derivations.getAcceptedSummaries(round));
+  /** Returns disk space for a round's aggregate. */
+  public ScratchInts createAggregate(RoundSpec spec) throws IOException {
+    return new ScratchInts(getScratchDirectory(replica), spec.getPaddedLength());
+  }
+
+  public static Path getScratchDirectory(LocalReplica replica) {
+    return replica.config.getDataDirectory().resolve("cache");
+  }
+
+  /** Returns once this replica has all summaries of the sealed {@code round}. */
+  public void fetchSummaries(Round round) throws IOException {
+    for (Summary summary : Derivations.getAcceptedSummaries(round)) {
+      var _ = replica.getPayloads().getHashed(Blobs.toId(summary.getPayload()));
+    }
+  }
+
+  /** Applies {@link Unmasking#unmask} to the sum of the summaries of the sealed {@code round}. */
+  public Optional<int[]> unmaskTotal(
+      Round round, Map<Integer, int[]> shareSumsByPoint, IntStore aggregate) throws IOException {
+    RoundSpec spec = replica.getSpec(round.getSpec());
+    List<Header> headers = SiteHeader.parseAll(Rounds.getAcceptedHeaders(round));
+    return total.readTotal(
+        spec,
+        Derivations.getAcceptedSummaries(round),
+        masked -> Unmasking.unmask(masked, shareSumsByPoint, spec, headers, aggregate));
   }
 
   /** Returns the record of the sealed round of {@code state}. */
@@ -83,10 +113,8 @@ public final class VersionDeriver {
     return deriveVersion(state, keySum, null);
   }
 
-  /**
-   * {@code aggregate} is null unless the caller has unmasked and checked {@link #getMaskedTotal}.
-   */
-  public Version deriveVersion(GroupState state, KeySum keySum, int @Nullable [] aggregate)
+  /** {@code aggregate} is null unless it is the result of {@link #unmaskTotal}. */
+  public Version deriveVersion(GroupState state, KeySum keySum, @Nullable IntSource aggregate)
       throws IOException {
     Version position =
         new VersionWriter(replica)
@@ -123,15 +151,11 @@ public final class VersionDeriver {
         derivation.version().equals(version),
         "the record differs from the one that this replica derived");
     var _ = TaskFailures.awaitResult(derivation.signatureCheck());
-    try {
-      for (Future<BlobId> write : derivation.inputWrites()) {
-        if (!replica.getPayloads().contains(TaskFailures.awaitResult(write))) {
-          throw new IOException("an input file of version " + version.getNumber() + " was deleted");
-        }
-      }
-    } catch (IOException e) {
+    if (!Derivations.getInputFiles(version).stream()
+        .map(Blobs::toId)
+        .allMatch(replica.getPayloads()::contains)) {
       derivations.removeResult(key, derivation);
-      throw e;
+      throw new IOException("an input file of version " + version.getNumber() + " was deleted");
     }
   }
 
@@ -199,56 +223,62 @@ public final class VersionDeriver {
   }
 
   private Derivation computeDerivation(
-      GroupState state, Version position, PendingVersion pending, int @Nullable [] knownAggregate)
+      GroupState state, Version position, PendingVersion pending, @Nullable IntSource knownAggregate)
       throws IOException, InterruptedException {
     Roster roster = RoundInputs.readRoster(replica, position);
     RoundManifest manifest = parseManifest(pending.getManifest(), roster);
     RoundSpec spec = manifest.getSpec();
     Future<?> signatureCheck =
         THREADS.submit(() -> verifySummaries(pending.getSummariesList(), spec, roster));
-    ByteString keySumFile = pending.getKeySum().getFile();
-    int[] aggregate;
-    Future<Boolean> isValid;
-    if (knownAggregate == null) {
-      int[] masked = total.getTotal(spec, pending.getSummariesList());
-      aggregate =
-          Unmasking.removeMask(
-              masked,
-              Safetensors.readInts(keySumFile.newInput(), keySumFile.size(), "key_sum"),
-              spec);
-      isValid = THREADS.submit(() -> Unmasking.passesChecks(masked, aggregate, manifest));
-    } else {
-      aggregate = knownAggregate;
-      isValid = CompletableFuture.completedFuture(true);
+    if (knownAggregate != null) {
+      var round = new RoundInputs(roster, manifest, knownAggregate);
+      return new Derivation(deriveFiles(state, position, pending, round), signatureCheck);
     }
+    ByteString keySumFile = pending.getKeySum().getFile();
+    int[] keySum = Safetensors.readInts(keySumFile.newInput(), keySumFile.size(), "key_sum");
+    try (ScratchInts aggregate = createAggregate(spec)) {
+      requireIntegrity(
+          total.readTotal(
+              spec,
+              pending.getSummariesList(),
+              masked ->
+                  Unmasking.removeMask(masked, keySum, spec, manifest.getHeaders(), aggregate)),
+          "the total of the summaries fails the norm check");
+      var round = new RoundInputs(roster, manifest, aggregate);
+      return new Derivation(deriveFiles(state, position, pending, round), signatureCheck);
+    }
+  }
 
-    var inputs = new VersionFiles();
-    inputs.addFile(
-        Version.Builder::setPackedAggregate,
-        output -> PayloadFormat.writeAggregate(output, spec, aggregate));
-    inputs.addFile(Version.Builder::setKeySum, keySumFile::writeTo);
-    inputs.addFile(Version.Builder::setManifest, pending.getManifest()::writeTo);
-    inputs.addFile(Version.Builder::setApprovals, pending.getKeySum().getApprovals()::writeTo);
-    List<Future<BlobId>> inputWrites = inputs.startWrites(replica.getPayloads());
-    var round = new RoundInputs(roster, manifest, aggregate);
-    inputs.addFile(Version.Builder::setAggregate, round::writeAggregate);
+  private Version deriveFiles(
+      GroupState state, Version position, PendingVersion pending, RoundInputs round)
+      throws IOException, InterruptedException {
+    RoundSpec spec = round.manifest().getSpec();
+    Future<BlobRef> packedAggregate =
+        startPut(output -> PackedAggregate.write(output, spec, round.aggregate()));
+    Future<BlobRef> aggregate =
+        THREADS.submit(() -> VersionFiles.computeReference(round::writeAggregate));
+    Future<BlobRef> keySum = startPut(pending.getKeySum().getFile()::writeTo);
+    Future<BlobRef> manifest = startPut(pending.getManifest()::writeTo);
+    Future<BlobRef> approvals = startPut(pending.getKeySum().getApprovals()::writeTo);
 
     Version.Builder version =
         position.toBuilder().setSiteCount(round.manifest().getHeaders().size());
     var model = new VersionFiles();
-    try {
-      model.addModel(round.applyStep(takeState(state, (int) position.getNumber() - 1)), version);
-    } finally {
-      // A wrong aggregate can also make the step fail.
-      requireIntegrity(
-          TaskFailures.awaitResult(isValid),
-          "the total of the summaries fails the fingerprint or the norm check");
-    }
+    model.addModel(round.applyStep(takeState(state, (int) position.getNumber() - 1)), version);
     model
         .awaitHashes(version)
         .forEach((file, content) -> derivedFiles.cache.startStore(file, content, THREADS));
-    var _ = inputs.awaitHashes(version);
-    return new Derivation(version.build(), signatureCheck, inputWrites);
+    return version
+        .setPackedAggregate(TaskFailures.awaitResult(packedAggregate))
+        .setAggregate(TaskFailures.awaitResult(aggregate))
+        .setKeySum(TaskFailures.awaitResult(keySum))
+        .setManifest(TaskFailures.awaitResult(manifest))
+        .setApprovals(TaskFailures.awaitResult(approvals))
+        .build();
+  }
+
+  private Future<BlobRef> startPut(DurableFiles.Writer content) {
+    return THREADS.submit(() -> Blobs.toRef(replica.getPayloads().put(content)));
   }
 
   private static void requireIntegrity(boolean condition, String detail) {

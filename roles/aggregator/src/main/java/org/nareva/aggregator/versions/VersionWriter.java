@@ -33,6 +33,7 @@ import org.nareva.protocol.v1.Version;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.TaskFailures;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
 
 /** Writes a version's files, and commits the version once a majority holds or can derive them. */
@@ -66,7 +67,11 @@ public final class VersionWriter {
   }
 
   /** Saves the version of the sealed round of {@code state}. Only its key sum is replicated. */
-  public void saveNext(GroupState state, ManifestUnmasking.Outcome outcome, VersionDeriver deriver)
+  public void saveNext(
+      GroupState state,
+      ManifestUnmasking.Outcome outcome,
+      IntSource aggregate,
+      VersionDeriver deriver)
       throws IOException, InterruptedException {
     Round round = state.getRound();
     Roster roster = replica.getRoster();
@@ -76,8 +81,7 @@ public final class VersionWriter {
     RoundSpec spec = replica.getSpec(round.getSpec());
     KeySum keySum = createKeySum(outcome);
     Future<Version> derivation =
-        VersionFiles.THREADS.submit(
-            () -> deriver.deriveVersion(state, keySum, outcome.result().aggregate()));
+        VersionFiles.THREADS.submit(() -> deriver.deriveVersion(state, keySum, aggregate));
     // Followers start to derive on this entry. Without it, they start on the next one.
     var _ =
         replica.group.propose(
@@ -96,7 +100,7 @@ public final class VersionWriter {
     if (spec.hasFailureCoordinate()) {
       save.setFailureCount(
           TrainerFailures.readCount(
-              outcome.result().aggregate(),
+              aggregate.getValue(spec.getCalibration().dimension()),
               version.getSiteCount(),
               spec.getCalibration(),
               roster.getSettings().budget()));
@@ -106,7 +110,7 @@ public final class VersionWriter {
 
   public static KeySum createKeySum(ManifestUnmasking.Outcome outcome) throws IOException {
     ByteString.Output file = ByteString.newOutput();
-    Safetensors.writeInts(file, "key_sum", outcome.result().keySum());
+    Safetensors.writeInts(file, "key_sum", outcome.keySum());
     return KeySum.newBuilder()
         .setFile(file.toByteString())
         .setApprovals(outcome.approvals().toByteString())

@@ -90,6 +90,9 @@ final class Blob {
   /** The complete file's modification time when it last matched its hash. */
   private volatile @Nullable FileTime verifiedTime;
 
+  /** Whether this process computed that hash, and did not rely on a peer's checksum. */
+  private volatile boolean isHashedLocally;
+
   /** Set while the complete file counts as absent, but is kept since its read error may end. */
   private volatile boolean isUnreadable;
 
@@ -136,6 +139,10 @@ final class Blob {
 
   boolean isVerified() {
     return verifiedTime != null;
+  }
+
+  boolean isHashedLocally() {
+    return isHashedLocally;
   }
 
   /** Throws if the file is unreadable, which must not count as evidence that no copy exists. */
@@ -306,7 +313,7 @@ final class Blob {
           return false;
         }
         forceFile(channel);
-        adoptFile(prefixFile, origin);
+        adoptFile(prefixFile, origin, verifier.hasDigest());
         return true;
       } catch (ClosedByInterruptException e) {
         throw e;
@@ -330,7 +337,12 @@ final class Blob {
 
   /** Takes over an fsynced file whose hash the caller has computed. */
   void adoptFile(Path file, Origin fileOrigin) throws IOException {
+    adoptFile(file, fileOrigin, /* isHashed= */ true);
+  }
+
+  private void adoptFile(Path file, Origin fileOrigin, boolean isHashed) throws IOException {
     synchronized (fileLock) {
+      isHashedLocally = isHashed;
       try (var _ = work.startOperation(id.size())) {
         FileTime modified = Files.getLastModifiedTime(file);
         DurableFiles.move(file, completeFile);
@@ -368,7 +380,9 @@ final class Blob {
         BasicFileAttributes file = Files.readAttributes(completeFile, BasicFileAttributes.class);
         boolean unchanged =
             file.size() == id.size() && file.lastModifiedTime().equals(verifiedTime);
-        if ((unchanged && !rehash) || BlobId.compute(completeFile).equals(id)) {
+        boolean needsHash = rehash || !unchanged;
+        if (!needsHash || BlobId.compute(completeFile).equals(id)) {
+          isHashedLocally |= needsHash;
           verifiedTime = file.lastModifiedTime();
           if (isUnreadable) {
             markComplete(file.lastModifiedTime(), Origin.UNKNOWN);
@@ -495,6 +509,7 @@ final class Blob {
   private synchronized void deleteFiles() throws IOException {
     complete = false;
     isUnreadable = false;
+    isHashedLocally = false;
     verifiedTime = null;
     deletePrefix();
     Files.deleteIfExists(completeFile);

@@ -59,6 +59,11 @@ final class PrefixVerifier {
     return origin;
   }
 
+  /** Returns whether {@link #finish} compares a hash, and not only a checksum. */
+  boolean hasDigest() {
+    return digest != null;
+  }
+
   /** Returns whether bytes from {@code source} make {@link #update} read the file again. */
   boolean needsReread(Origin source) {
     return digest == null

@@ -123,6 +123,19 @@ public final class ReplicatedPayloads implements Payloads {
   }
 
   @Override
+  public Path getHashed(BlobId id) throws IOException {
+    checkOpen();
+    try (BlobStore.Pin pin = store.acquirePin(id)) {
+      Path file = getFile(id);
+      // A copy that replaces a corrupt one may have been accepted on a checksum too.
+      while (!pin.getBlob().isHashedLocally()) {
+        file = getVerified(id);
+      }
+      return file;
+    }
+  }
+
+  @Override
   public Path getFile(BlobId id) throws IOException {
     checkOpen();
     try (BlobStore.Pin pin = store.acquirePin(id)) {
