@@ -1,7 +1,5 @@
 package org.nareva.aggregator;
 
-import org.nareva.tensors.IntSource;
-import org.nareva.tensors.IntStore;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -36,6 +34,8 @@ import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.Version;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.IntSource;
+import org.nareva.tensors.IntStore;
 import org.nareva.tensors.Safetensors;
 import org.nareva.tensors.TensorLayout;
 

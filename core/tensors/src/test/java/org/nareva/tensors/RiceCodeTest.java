@@ -3,19 +3,18 @@ package org.nareva.tensors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.nareva.masking.Segment;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nareva.masking.Segment;
 
 class RiceCodeTest {
   @TempDir Path directory;
@@ -51,7 +50,8 @@ class RiceCodeTest {
     for (int start : List.of(1, Segment.LENGTH - 7, values.length - 70_000)) {
       int[] range = new int[70_003];
       source.read(start, range, 3, 70_000);
-      assertThat(Arrays.mismatch(range, 3, range.length, values, start, start + 70_000)).isEqualTo(-1);
+      assertThat(Arrays.mismatch(range, 3, range.length, values, start, start + 70_000))
+          .isEqualTo(-1);
     }
   }
 

@@ -1,6 +1,5 @@
 package org.nareva.derivation;
 
-import org.nareva.tensors.IntSource;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -18,6 +17,7 @@ import org.nareva.model.hospital.RiskCalibration;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Version;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
 
 /** Recomputes the model files that a record names, for signers and auditors. */

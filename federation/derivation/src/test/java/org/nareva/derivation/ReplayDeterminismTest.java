@@ -3,8 +3,6 @@ package org.nareva.derivation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.nareva.tensors.IntSource;
-import org.nareva.documents.PackedAggregate;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -26,7 +24,7 @@ import org.nareva.config.PrivacyUnit;
 import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.config.Settings;
-import org.nareva.documents.PayloadFormat;
+import org.nareva.documents.PackedAggregate;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.testing.TestFederation;
 import org.nareva.model.Checkpoint;
@@ -39,6 +37,7 @@ import org.nareva.privacy.Query;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Spec;
 import org.nareva.protocol.v1.Version;
+import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
 
 /**

@@ -8,9 +8,6 @@ import static org.nareva.documents.testing.TestFederation.getHeaders;
 import static org.nareva.documents.testing.TestFederation.sumMasked;
 
 import java.io.IOException;
-import org.nareva.tensors.IntSource;
-import org.nareva.tensors.IntStore;
-import org.nareva.protocol.RefusedException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +21,10 @@ import org.nareva.documents.testing.TestFederation;
 import org.nareva.documents.testing.TestFederation.Contribution;
 import org.nareva.masking.Ring;
 import org.nareva.masking.Vectors;
+import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Header;
+import org.nareva.tensors.IntSource;
+import org.nareva.tensors.IntStore;
 
 class UnmaskingTest {
   private static RoundSpec spec;
@@ -98,7 +98,9 @@ class UnmaskingTest {
   void fingerprintDetectsAnErrorTooSmallForTheNormCheck() {
     maskedTotal[17] = spec.getModulus().reduce(maskedTotal[17] + 1L);
 
-    assertThatThrownBy(this::unmask).isInstanceOf(RefusedException.class).hasMessageContaining("fingerprint");
+    assertThatThrownBy(this::unmask)
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("fingerprint");
   }
 
   @Test
@@ -117,6 +119,7 @@ class UnmaskingTest {
   }
 
   private Optional<int[]> unmask(Map<Integer, int[]> answers) throws IOException {
-    return Unmasking.unmask(IntSource.wrap(maskedTotal), answers, spec, headers, IntStore.wrap(aggregate));
+    return Unmasking.unmask(
+        IntSource.wrap(maskedTotal), answers, spec, headers, IntStore.wrap(aggregate));
   }
 }

@@ -2,8 +2,6 @@ package org.nareva.audit;
 
 import static org.nareva.audit.ViolationException.require;
 
-import org.nareva.tensors.IntSource;
-import org.nareva.documents.PackedAggregate;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
@@ -21,7 +19,7 @@ import org.nareva.derivation.VersionModels;
 import org.nareva.documents.Artifact;
 import org.nareva.documents.ManifestApprovals;
 import org.nareva.documents.OperatorApprovals;
-import org.nareva.documents.PayloadFormat;
+import org.nareva.documents.PackedAggregate;
 import org.nareva.documents.RoundManifest;
 import org.nareva.documents.Unmasking;
 import org.nareva.documents.Versions;
@@ -36,6 +34,7 @@ import org.nareva.protocol.v1.Spec;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.TaskFailures;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.IntSource;
 import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.Safetensors;
 import tools.jackson.databind.JsonNode;

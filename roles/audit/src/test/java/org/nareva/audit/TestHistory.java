@@ -1,7 +1,5 @@
 package org.nareva.audit;
 
-import org.nareva.tensors.IntSource;
-import org.nareva.documents.PackedAggregate;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -21,7 +19,7 @@ import org.nareva.config.Roster;
 import org.nareva.derivation.ServerStep;
 import org.nareva.documents.ManifestApprovals;
 import org.nareva.documents.OperatorApprovals;
-import org.nareva.documents.PayloadFormat;
+import org.nareva.documents.PackedAggregate;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.SiteHeader;
 import org.nareva.documents.VersionSignatures;
@@ -39,6 +37,7 @@ import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.Version;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;

@@ -8,10 +8,8 @@ import static org.nareva.documents.testing.TestFederation.sumReleases;
 import static org.nareva.keyholder.TestRound.ROUND;
 import static org.nareva.keyholder.TestRound.createDelivery;
 
-import java.io.IOException;
-import org.nareva.tensors.IntSource;
-import org.nareva.tensors.IntStore;
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +26,8 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ShareDelivery;
 import org.nareva.protocol.v1.ShareSum;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.tensors.IntSource;
+import org.nareva.tensors.IntStore;
 
 /** Rounds with an honest aggregator. The floor is 12 of 18 sites. */
 class KeyHolderStateTest {
@@ -56,7 +56,12 @@ class KeyHolderStateTest {
 
     int[] total = sumMasked(round.spec, listed);
     var keySum =
-        Unmasking.unmask(IntSource.wrap(total.clone()), shareSums, round.spec, getHeaders(listed), IntStore.wrap(total));
+        Unmasking.unmask(
+            IntSource.wrap(total.clone()),
+            shareSums,
+            round.spec,
+            getHeaders(listed),
+            IntStore.wrap(total));
 
     assertThat(keySum).isPresent();
     assertThat(total).isEqualTo(sumReleases(listed));

@@ -1,14 +1,11 @@
 package org.nareva.simulation;
 
-import java.io.IOException;
-import org.nareva.tensors.IntSource;
-import org.nareva.tensors.IntStore;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +46,8 @@ import org.nareva.protocol.v1.ShareDelivery;
 import org.nareva.protocol.v1.ShareDeliveryReply;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Version;
+import org.nareva.tensors.IntSource;
+import org.nareva.tensors.IntStore;
 
 /** Runs the real {@link NationalPolicy}. Mirrors {@code NationalDuties} and the unmasking. */
 final class NationalLeader extends Leader {
@@ -258,7 +257,8 @@ final class NationalLeader extends Leader {
     boolean isUnmasked;
     try {
       IntSource total = IntSource.wrap(sumPayloads(round).vector());
-      isUnmasked = Unmasking.unmask(total, shareSums, spec, headers, IntStore.wrap(aggregate)).isPresent();
+      isUnmasked =
+          Unmasking.unmask(total, shareSums, spec, headers, IntStore.wrap(aggregate)).isPresent();
     } catch (IOException | RefusedException _) {
       isUnmasked = false;
     }

@@ -1,31 +1,28 @@
 package org.nareva.aggregator.unmasking;
 
-import org.nareva.masking.Segment;
-import org.nareva.tensors.ScratchInts;
-import org.nareva.tensors.Safetensors;
-import org.nareva.documents.Unmasking;
-import org.nareva.documents.PackedAggregate;
-import org.nareva.aggregator.versions.VersionDeriver;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.versions.VersionDeriver;
 import org.nareva.derivation.ServerStep;
-import org.nareva.documents.PayloadFormat;
+import org.nareva.documents.PackedAggregate;
 import org.nareva.documents.PayloadKind;
 import org.nareva.documents.RoundSpec;
+import org.nareva.documents.Unmasking;
 import org.nareva.masking.Mask;
 import org.nareva.masking.Packing;
-import org.nareva.masking.Ring;
+import org.nareva.masking.Segment;
 import org.nareva.masking.Vectors;
 import org.nareva.model.copies.TrainingCopy;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.ScratchInts;
 
 /**
  * Runs the loops that follow a seal once on random values, while the leader waits for uploads.
@@ -73,7 +70,9 @@ public final class WarmUp {
     int[] values = new int[length];
     Packing packing = spec.createPacking(PayloadKind.SUMMARY);
     ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(packing.getPackedSize(length)));
-    for (int offset = 0; offset < Math.min(MAX_VALUE_COUNT, spec.getPaddedLength()); offset += length) {
+    for (int offset = 0;
+        offset < Math.min(MAX_VALUE_COUNT, spec.getPaddedLength());
+        offset += length) {
       packing.pack(sum, 0, length, buffer.clear());
       packing.unpack(buffer.flip(), values, 0, length);
       Vectors.add(spec.getModulus(), sum, 0, values, 0, length);

@@ -1,7 +1,5 @@
 package org.nareva.aggregator.versions;
 
-import org.nareva.tensors.IntSource;
-import org.nareva.documents.PackedAggregate;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -14,7 +12,7 @@ import org.nareva.client.Blobs;
 import org.nareva.config.Roster;
 import org.nareva.derivation.ModelDescriptions;
 import org.nareva.derivation.ServerStep;
-import org.nareva.documents.PayloadFormat;
+import org.nareva.documents.PackedAggregate;
 import org.nareva.documents.RoundManifest;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.ModelDescription.Privacy;
@@ -22,6 +20,7 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Version;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
 
 /** What determines a round's version, apart from the previous optimizer state. */

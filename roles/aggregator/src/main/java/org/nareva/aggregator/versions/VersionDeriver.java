@@ -2,21 +2,13 @@ package org.nareva.aggregator.versions;
 
 import static org.nareva.aggregator.versions.VersionFiles.THREADS;
 
-import java.nio.file.Path;
-import java.util.Map;
-import java.util.Optional;
-import org.nareva.documents.PackedAggregate;
-import org.nareva.documents.SiteHeader;
-import org.nareva.protocol.v1.Header;
-import org.nareva.storage.DurableFiles;
-import org.nareva.tensors.IntSource;
-import org.nareva.tensors.IntStore;
-import org.nareva.tensors.ScratchInts;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.LocalReplica;
@@ -35,19 +27,24 @@ import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.Summary;
 import org.nareva.client.Blobs;
 import org.nareva.config.Roster;
-import org.nareva.documents.PayloadFormat;
+import org.nareva.documents.PackedAggregate;
 import org.nareva.documents.RoundManifest;
 import org.nareva.documents.RoundSpec;
+import org.nareva.documents.SiteHeader;
 import org.nareva.documents.Unmasking;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Version;
-import org.nareva.storage.BlobId;
+import org.nareva.storage.DurableFiles;
 import org.nareva.storage.TaskFailures;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.IntSource;
+import org.nareva.tensors.IntStore;
 import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.ScratchInts;
 
 /**
  * Computes a round's version from the regions' summaries, the key sum and the previous optimizer
@@ -223,7 +220,10 @@ public final class VersionDeriver {
   }
 
   private Derivation computeDerivation(
-      GroupState state, Version position, PendingVersion pending, @Nullable IntSource knownAggregate)
+      GroupState state,
+      Version position,
+      PendingVersion pending,
+      @Nullable IntSource knownAggregate)
       throws IOException, InterruptedException {
     Roster roster = RoundInputs.readRoster(replica, position);
     RoundManifest manifest = parseManifest(pending.getManifest(), roster);

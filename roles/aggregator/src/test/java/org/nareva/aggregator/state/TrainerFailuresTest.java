@@ -100,7 +100,9 @@ class TrainerFailuresTest {
       };
       state =
           TrainerFailures.recordCount(
-              state, TrainerFailures.readCount(aggregate[calibration.dimension()], siteCount, calibration, budget));
+              state,
+              TrainerFailures.readCount(
+                  aggregate[calibration.dimension()], siteCount, calibration, budget));
       if (!state.getPauseCause().isEmpty()) {
         return round;
       }
