@@ -21,7 +21,7 @@ import org.nareva.derivation.ModelDescriptions;
 import org.nareva.derivation.ServerStep;
 import org.nareva.documents.ManifestApprovals;
 import org.nareva.documents.OperatorApprovals;
-import org.nareva.documents.PayloadFormat;
+import org.nareva.documents.PackedAggregate;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.SiteHeader;
 import org.nareva.documents.VersionSignatures;
@@ -170,7 +170,7 @@ final class TestHistory {
             .setApprovals(putFile("approvals", approvals.build().toByteArray()));
     if (packsAggregates) {
       var packed = new ByteArrayOutputStream();
-      PayloadFormat.writeAggregate(packed, spec, aggregate);
+      PackedAggregate.write(packed, spec, IntSource.wrap(aggregate));
       record.setPackedAggregate(putFile("packed_aggregate", packed.toByteArray()));
     }
     round.editRecord.accept(record);

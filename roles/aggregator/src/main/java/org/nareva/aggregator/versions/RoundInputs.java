@@ -12,7 +12,7 @@ import org.nareva.client.Blobs;
 import org.nareva.config.Roster;
 import org.nareva.derivation.ModelDescriptions;
 import org.nareva.derivation.ServerStep;
-import org.nareva.documents.PayloadFormat;
+import org.nareva.documents.PackedAggregate;
 import org.nareva.documents.RoundManifest;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.ModelDescription.Privacy;
@@ -24,8 +24,7 @@ import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
 
 /** What determines a round's version, apart from the previous optimizer state. */
-@SuppressWarnings("ArrayRecordComponent") // Too large to copy, and never compared.
-record RoundInputs(Roster roster, RoundManifest manifest, int[] aggregate) {
+record RoundInputs(Roster roster, RoundManifest manifest, IntSource aggregate) {
   /** By hash. Verifying a roster takes longer than a step of a replay. */
   private static final ResultCache<BlobRef, Roster> OLDER_ROSTERS = new ResultCache<>(2);
 
@@ -37,12 +36,12 @@ record RoundInputs(Roster roster, RoundManifest manifest, int[] aggregate) {
     Path aggregateFile =
         replica.getPayloads().getVerified(Blobs.toId(version.getPackedAggregate()));
     return new RoundInputs(
-        roster, manifest, PayloadFormat.readAggregate(aggregateFile, manifest.getSpec()));
+        roster, manifest, PackedAggregate.open(aggregateFile, manifest.getSpec()));
   }
 
   ServerStep createStep() {
     return ServerStep.create(
-        roster, manifest.getSpec(), IntSource.wrap(aggregate), manifest.getHeaders());
+        roster, manifest.getSpec(), aggregate, manifest.getHeaders());
   }
 
   /** Overwrites the values of {@code previousState}. */
