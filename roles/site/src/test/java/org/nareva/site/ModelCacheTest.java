@@ -168,7 +168,7 @@ class ModelCacheTest {
     Path file = directory.resolve("delta-" + versions.size());
     try (var output = new HashedFile(file)) {
       DeltaFile.appendFrame(output, header.toByteArray());
-      DeltaFile.appendFrame(output, Arrays.copyOf(code.array(), code.position()));
+      DeltaFile.appendFrame(output, ByteString.copyFrom(code.flip()).toByteArray());
     }
     versions.add(
         Version.newBuilder()
