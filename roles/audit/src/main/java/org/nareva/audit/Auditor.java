@@ -2,6 +2,7 @@ package org.nareva.audit;
 
 import static org.nareva.audit.ViolationException.require;
 
+import org.nareva.storage.ProgressListener;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,13 +41,15 @@ public final class Auditor {
    * @param roster verified with {@code rootPublicKey}
    * @param temporaryDirectory an empty directory for downloads, which the caller deletes
    * @param capOverride replaces the rosters' cap on each site's spend, in units of 1e-12 rho
+   * @param progress receives the count of verified versions
    */
   public record Options(
       Roster roster,
       ByteString rootPublicKey,
       Path stateFile,
       Path temporaryDirectory,
-      OptionalLong capOverride) {}
+      OptionalLong capOverride,
+ ProgressListener progress) {}
 
   /** {@code newVersionCount} excludes the versions that earlier audits verified. */
   public record Result(AuditState state, int newVersionCount) {}
@@ -197,7 +200,7 @@ public final class Auditor {
         lastVerified == null ? null : CompletableFuture.completedFuture(lastVerified);
     for (long number = firstNumber; number <= lastNumber; number++) {
       if (window.size() == windowSize) {
-        applyResult(window.remove(), target, spendCap, firstNumber);
+        applyResult(window.remove(), target, spendCap, firstNumber, lastNumber);
       }
       long currentNumber = number;
       Future<DownloadedVersion> predecessor = previous;
@@ -207,7 +210,7 @@ public final class Auditor {
       previous = download;
     }
     while (!window.isEmpty()) {
-      applyResult(window.remove(), target, spendCap, firstNumber);
+      applyResult(window.remove(), target, spendCap, firstNumber, lastNumber);
     }
   }
 
@@ -226,7 +229,7 @@ public final class Auditor {
   }
 
   private void applyResult(
-      Future<VerifiedVersion> pending, AuditState target, SpendCap spendCap, int firstNumber)
+      Future<VerifiedVersion> pending, AuditState target, SpendCap spendCap, int firstNumber, long lastNumber)
       throws IOException, InterruptedException {
     VerifiedVersion verified = TaskFailures.awaitResult(pending);
     OptionalLong capOverride = options.capOverride();
@@ -236,6 +239,7 @@ public final class Auditor {
             ? capOverride.getAsLong()
             : spendCap.getCap(target.getVersions(), verified),
         firstNumber);
+    options.progress().reportProgress("Verifying versions", target.getVersions().size() - firstNumber, lastNumber + 1 - firstNumber);
     history.deleteFiles(verified.record().getNumber() - 1);
     if (target.equals(state) && state.getVersions().size() % VERSIONS_PER_CHECKPOINT == 0) {
       stateFile.write(state);

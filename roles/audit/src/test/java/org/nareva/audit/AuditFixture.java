@@ -3,6 +3,7 @@ package org.nareva.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import org.nareva.storage.ProgressListener;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,7 +74,7 @@ abstract class AuditFixture {
               RosterSigner.getRootPublicKey(federationDirectory),
               getStateFile(),
               Files.createTempDirectory(directory, "downloads"),
-              capOverride));
+              capOverride, ProgressListener.NONE));
     }
   }
 

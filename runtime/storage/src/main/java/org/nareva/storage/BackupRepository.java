@@ -1,10 +1,12 @@
 package org.nareva.storage;
 
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Collection;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +24,7 @@ import java.util.stream.Stream;
 public final class BackupRepository {
   static final String PAYLOAD_PREFIX = "payloads/";
   private static final String FORMAT_FILE_NAME = "backup-format";
+  private static final int BUFFER_SIZE = 256 << 10;
 
   private final Path objectDirectory;
   private final Path duplicateDirectory;
@@ -31,6 +34,11 @@ public final class BackupRepository {
   private final Set<Path> intactCopies = new HashSet<>();
 
   private final Set<Path> damagedCopies = new HashSet<>();
+
+  private ProgressListener progress = ProgressListener.NONE;
+  private String step = "";
+  private long stepSize;
+  private long doneSize;
 
   private BackupRepository(Path directory) {
     objectDirectory = directory.resolve("objects");
@@ -70,6 +78,23 @@ public final class BackupRepository {
     return repository;
   }
 
+  /** Reports the bytes that each later copy or verification has read. */
+  public void setProgressListener(ProgressListener listener) {
+    progress = listener;
+  }
+
+  /** Starts a step that reads each of {@code ids} that is not known to be intact. */
+  void startReading(String name, Collection<BlobId> ids) {
+    startStep(name, ids.stream().distinct().filter(id -> !intactCopies.contains(getObjectPath(id))));
+  }
+
+  private void startStep(String name, Stream<BlobId> ids) {
+    step = name;
+    stepSize = ids.mapToLong(BlobId::size).sum();
+    doneSize = 0;
+    progress.reportProgress(step, stepSize, stepSize);
+  }
+
   /** Returns the snapshots' names in ascending order. */
   public List<String> listSnapshots() throws IOException {
     return listNames(snapshotDirectory).stream().filter(name -> !name.startsWith(".")).toList();
@@ -91,6 +116,7 @@ public final class BackupRepository {
 
   void extractFiles(Map<String, BlobId> files, Path target) throws IOException {
     Path root = target.toAbsolutePath().normalize();
+    startStep("Restoring", files.values().stream());
     for (Map.Entry<String, BlobId> entry : files.entrySet()) {
       Path file = root.resolve(entry.getKey()).normalize();
       if (!file.startsWith(root)) {
@@ -138,6 +164,7 @@ public final class BackupRepository {
   /** Reads the snapshot's objects, repairs those with a second copy, and returns if it is whole. */
   public boolean verifySnapshot(String name) throws IOException {
     Map<String, BlobId> files = readSnapshot(name);
+    startReading("Verifying", files.values());
     repairMutableFiles(files);
     return files.values().stream().filter(this::hasObject).count() == files.size();
   }
@@ -199,7 +226,7 @@ public final class BackupRepository {
   /** A damaged or unreadable copy stays until an intact one replaces it. */
   private boolean isIntact(Path copy, BlobId id) {
     try {
-      if (intactCopies.contains(copy) || BlobId.compute(copy).equals(id)) {
+      if (intactCopies.contains(copy) || readFile(copy, OutputStream.nullOutputStream()).equals(id)) {
         intactCopies.add(copy);
         return true;
       }
@@ -242,11 +269,27 @@ public final class BackupRepository {
     return BlobId.compute(text.getBytes(StandardCharsets.UTF_8)).hash();
   }
 
-  private static BlobId copyFile(Path source, Path target) throws IOException {
+  private BlobId copyFile(Path source, Path target) throws IOException {
+    BlobId[] id = new BlobId[1];
+    DurableFiles.write(target, output -> id[0] = readFile(source, output));
+    return id[0];
+  }
+
+  /** Copies {@code source} to {@code output}, and returns the id of those bytes. */
+  private BlobId readFile(Path source, OutputStream output) throws IOException {
     MessageDigest digest = BlobId.createDigest();
-    DurableFiles.write(
-        target, output -> Files.copy(source, new DigestOutputStream(output, digest)));
-    return BlobId.of(digest.digest(), Files.size(target));
+    byte[] buffer = new byte[BUFFER_SIZE];
+    long size = 0;
+    try (InputStream input = Files.newInputStream(source)) {
+      for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
+        digest.update(buffer, 0, count);
+        output.write(buffer, 0, count);
+        size += count;
+        doneSize = Math.min(stepSize, doneSize + count);
+        progress.reportProgress(step, doneSize, stepSize);
+      }
+    }
+    return BlobId.of(digest.digest(), size);
   }
 
   /** Omits the directory that a mount point always has. */

@@ -220,6 +220,7 @@ public final class ReplicaBackup {
             requiredById.putIfAbsent(id, false);
           }
         });
+    repository.startReading("Verifying", requiredById.keySet());
     requiredById.forEach(
         (id, isRequired) -> {
           if (repository.hasObject(id)) {
@@ -329,6 +330,7 @@ public final class ReplicaBackup {
   /** Returns false if a file has changed or disappeared, or is a damaged payload. */
   private boolean storeFiles(Map<String, BlobId> files) throws IOException {
     boolean isStored = true;
+    repository.startReading("Copying", files.values());
     for (Map.Entry<String, BlobId> entry : files.entrySet()) {
       if (!repository.hasObject(entry.getValue()) && !storeFile(entry.getKey(), entry.getValue())) {
         isStored = false;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,6 +53,19 @@ class ReplicaBackupTest {
     Files.createDirectory(data.resolve("payloads"));
     commitEntry(0);
     repository = BackupRepository.openOrCreate(backups, "node");
+  }
+
+  @Test
+  void reportsTheBytesOfARestoreWithinALargeFile() throws Exception {
+    byte[] content = new byte[1 << 20];
+    Files.write(data.resolve("payloads").resolve(BlobId.compute(content).toFileName()), content);
+    saveSnapshot("1");
+    List<Double> fractions = new ArrayList<>();
+    repository.setProgressListener((_, done, total) -> fractions.add((double) done / total));
+
+    repository.extractSnapshot("1", restored);
+
+    assertThat(fractions).anyMatch(fraction -> fraction > 0.4 && fraction < 0.6).endsWith(1.0);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.nareva.cli.audit;
 
+import org.nareva.cli.common.ProgressBar;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -111,9 +112,10 @@ final class AuditCommand implements Callable<Integer> {
             : OptionalLong.of(new Budget(maxEpsilon, delta, 1).getCap());
     Path directory = Files.createTempDirectory("nareva-audit-");
     Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteDirectory(directory)));
-    try (ModelReader reader = new ModelReader(readApi.openEndpoints(), rootPublicKey)) {
+    try (ModelReader reader = new ModelReader(readApi.openEndpoints(), rootPublicKey);
+ var progress = ProgressBar.create(spec.commandLine().getErr())) {
       return Auditor.verifyHistory(
-          reader, new Auditor.Options(roster, rootPublicKey, stateFile, directory, cap));
+          reader, new Auditor.Options(roster, rootPublicKey, stateFile, directory, cap, progress));
     }
   }
 

@@ -1,5 +1,6 @@
 package org.nareva.cli.backup;
 
+import org.nareva.cli.common.ProgressBar;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -87,7 +88,9 @@ final class BackupCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     var repository =
         BackupRepository.openOrCreate(options.directory, BackupOptions.getOwner(config));
-    try (var _ = DirectoryLock.acquire(options.directory)) {
+    try (var _ = DirectoryLock.acquire(options.directory);
+        var progress = ProgressBar.create(spec.commandLine().getErr())) {
+      repository.setProgressListener(progress);
       Optional<ReplicaBackup> replica = BackupOptions.createReplicaBackup(config, repository);
       pruneExcess(repository, replica);
       Copy copy =
@@ -116,6 +119,7 @@ final class BackupCommand implements Callable<Integer> {
                     + " again once nareva status shows %s as a leader or follower")
                 .formatted(name, copy.lag.get(), config.getSelf().id()));
       }
+      progress.close();
       out.printf(
           "Saved snapshot %s of %s: %d %s, %d bytes.%n",
           name,

@@ -1,5 +1,6 @@
 package org.nareva.cli.backup;
 
+import org.nareva.cli.common.ProgressBar;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -58,7 +59,9 @@ final class RestoreCommand implements Callable<Integer> {
     boolean omitsLog =
         config.getSelf().role() == Role.NATIONAL && !replica.orElseThrow().hasIntactLog();
     Extraction extraction;
-    try (var _ = DirectoryLock.acquire(data)) {
+    try (var _ = DirectoryLock.acquire(data);
+        var progress = ProgressBar.create(spec.commandLine().getErr())) {
+      repository.setProgressListener(progress);
       DurableFiles.deleteRecursively(data.resolve(STAGING_NAME));
       requireNoData(config);
       extraction = restoreFiles(repository, name, data, replica, omitsLog);

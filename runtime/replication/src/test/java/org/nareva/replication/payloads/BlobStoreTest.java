@@ -92,6 +92,21 @@ class BlobStoreTest {
   }
 
   @Test
+  void copyThatAChecksumAdmittedCountsAsHashedOnlyAfterARehash() throws IOException {
+    byte[] content = TestCluster.createContent(1, 1000);
+    Blob pushed = createBlob("pushed", content);
+    Blob uploaded = createBlob("uploaded", content);
+    pushed.append(0, ByteBuffer.wrap(content), storeOriginal(content));
+    uploaded.append(0, ByteBuffer.wrap(content));
+    assertThat(pushed.seal() && uploaded.seal() && pushed.verify(/* rehash= */ false)).isTrue();
+
+    assertThat(uploaded.isHashedLocally()).isTrue();
+    assertThat(pushed.isHashedLocally()).isFalse();
+    assertThat(pushed.verify(/* rehash= */ true)).isTrue();
+    assertThat(pushed.isHashedLocally()).isTrue();
+  }
+
+  @Test
   void rejectsDamagedCopyOfOneOrigin() throws IOException {
     byte[] content = TestCluster.createContent(1, 1000);
     Origin origin = storeOriginal(content);
