@@ -2,7 +2,6 @@ package org.nareva.audit;
 
 import static org.nareva.audit.ViolationException.require;
 
-import org.nareva.storage.ProgressListener;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,6 +22,7 @@ import org.nareva.config.Optimizer;
 import org.nareva.config.Roster;
 import org.nareva.config.Settings;
 import org.nareva.protocol.Hashes;
+import org.nareva.storage.ProgressListener;
 import org.nareva.storage.TaskFailures;
 
 /**
@@ -49,7 +49,7 @@ public final class Auditor {
       Path stateFile,
       Path temporaryDirectory,
       OptionalLong capOverride,
- ProgressListener progress) {}
+      ProgressListener progress) {}
 
   /** {@code newVersionCount} excludes the versions that earlier audits verified. */
   public record Result(AuditState state, int newVersionCount) {}
@@ -229,7 +229,11 @@ public final class Auditor {
   }
 
   private void applyResult(
-      Future<VerifiedVersion> pending, AuditState target, SpendCap spendCap, int firstNumber, long lastNumber)
+      Future<VerifiedVersion> pending,
+      AuditState target,
+      SpendCap spendCap,
+      int firstNumber,
+      long lastNumber)
       throws IOException, InterruptedException {
     VerifiedVersion verified = TaskFailures.awaitResult(pending);
     OptionalLong capOverride = options.capOverride();
@@ -239,7 +243,12 @@ public final class Auditor {
             ? capOverride.getAsLong()
             : spendCap.getCap(target.getVersions(), verified),
         firstNumber);
-    options.progress().reportProgress("Verifying versions", target.getVersions().size() - firstNumber, lastNumber + 1 - firstNumber);
+    options
+        .progress()
+        .reportProgress(
+            "Verifying versions",
+            target.getVersions().size() - firstNumber,
+            lastNumber + 1 - firstNumber);
     history.deleteFiles(verified.record().getNumber() - 1);
     if (target.equals(state) && state.getVersions().size() % VERSIONS_PER_CHECKPOINT == 0) {
       stateFile.write(state);

@@ -3,7 +3,6 @@ package org.nareva.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import org.nareva.storage.ProgressListener;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +20,7 @@ import org.nareva.config.FederationDirectory;
 import org.nareva.config.Roster;
 import org.nareva.config.RosterSigner;
 import org.nareva.documents.testing.TestFederation;
+import org.nareva.storage.ProgressListener;
 
 /** A federation of 26 sites with a floor of 18, whose mock read API serves versions 0 and 1. */
 @SuppressWarnings("NullAway.Init")
@@ -74,7 +74,8 @@ abstract class AuditFixture {
               RosterSigner.getRootPublicKey(federationDirectory),
               getStateFile(),
               Files.createTempDirectory(directory, "downloads"),
-              capOverride, ProgressListener.NONE));
+              capOverride,
+              ProgressListener.NONE));
     }
   }
 

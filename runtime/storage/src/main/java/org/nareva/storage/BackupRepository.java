@@ -1,13 +1,13 @@
 package org.nareva.storage;
 
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.Collection;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +85,8 @@ public final class BackupRepository {
 
   /** Starts a step that reads each of {@code ids} that is not known to be intact. */
   void startReading(String name, Collection<BlobId> ids) {
-    startStep(name, ids.stream().distinct().filter(id -> !intactCopies.contains(getObjectPath(id))));
+    startStep(
+        name, ids.stream().distinct().filter(id -> !intactCopies.contains(getObjectPath(id))));
   }
 
   private void startStep(String name, Stream<BlobId> ids) {
@@ -226,7 +227,8 @@ public final class BackupRepository {
   /** A damaged or unreadable copy stays until an intact one replaces it. */
   private boolean isIntact(Path copy, BlobId id) {
     try {
-      if (intactCopies.contains(copy) || readFile(copy, OutputStream.nullOutputStream()).equals(id)) {
+      if (intactCopies.contains(copy)
+          || readFile(copy, OutputStream.nullOutputStream()).equals(id)) {
         intactCopies.add(copy);
         return true;
       }

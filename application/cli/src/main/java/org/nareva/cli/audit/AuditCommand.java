@@ -1,6 +1,5 @@
 package org.nareva.cli.audit;
 
-import org.nareva.cli.common.ProgressBar;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -12,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.audit.Auditor;
 import org.nareva.audit.ViolationException;
 import org.nareva.cli.common.Output;
+import org.nareva.cli.common.ProgressBar;
 import org.nareva.cli.common.ReadApiOptions;
 import org.nareva.client.ModelReader;
 import org.nareva.config.RootKey;
@@ -113,7 +113,7 @@ final class AuditCommand implements Callable<Integer> {
     Path directory = Files.createTempDirectory("nareva-audit-");
     Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteDirectory(directory)));
     try (ModelReader reader = new ModelReader(readApi.openEndpoints(), rootPublicKey);
- var progress = ProgressBar.create(spec.commandLine().getErr())) {
+        var progress = ProgressBar.create(spec.commandLine().getErr())) {
       return Auditor.verifyHistory(
           reader, new Auditor.Options(roster, rootPublicKey, stateFile, directory, cap, progress));
     }

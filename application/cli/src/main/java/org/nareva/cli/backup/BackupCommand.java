@@ -1,6 +1,5 @@
 package org.nareva.cli.backup;
 
-import org.nareva.cli.common.ProgressBar;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -18,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
+import org.nareva.cli.common.ProgressBar;
 import org.nareva.client.GroupClient;
 import org.nareva.config.NodeConfig;
 import org.nareva.protocol.v1.ReplicaStatus;

@@ -1,6 +1,5 @@
 package org.nareva.cli.backup;
 
-import org.nareva.cli.common.ProgressBar;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.nareva.cli.common.ProgressBar;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
 import org.nareva.replication.consensus.StaleMarker;
