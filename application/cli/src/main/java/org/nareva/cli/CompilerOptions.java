@@ -14,16 +14,27 @@ final class CompilerOptions {
   private static final String QUIET = "-XX:CompileCommand=quiet";
   private static final int DEFAULT_C2_NODE_LIMIT = 80_000;
 
-  /** The classes that loop over a payload's bytes or verify signatures. */
-  private static final List<String> REGIONAL_C2_CLASSES =
+  /** C1 compiles early, since interpreted code is slowest when a thread wakes with cold caches. */
+  private static final List<String> EARLY_C1_OPTIONS =
       List.of(
-          "org/nareva/masking/*",
-          "jdk/incubator/vector/*",
-          "jdk/internal/vm/vector/*",
-          "sun/security/provider/*",
-          "sun/security/util/math/*",
-          "com/sun/crypto/provider/*",
-          "java/lang/StringLatin1");
+          "-XX:Tier0InvokeNotifyFreqLog=4",
+          "-XX:Tier3InvocationThreshold=30",
+          "-XX:Tier3MinInvocationThreshold=16",
+          "-XX:Tier3CompileThreshold=300",
+          "-XX:Tier3BackEdgeThreshold=2000");
+
+  /** A loop over a payload reaches these within milliseconds, and a message's code after hours. */
+  private static final List<String> LATE_C2_OPTIONS =
+      List.of(
+          "-XX:Tier4InvocationThreshold=1000000",
+          "-XX:Tier4MinInvocationThreshold=20",
+          "-XX:Tier4CompileThreshold=1000000",
+          "-XX:Tier4BackEdgeThreshold=2000000");
+
+  /** Their iterations are slow in C1, which lacks their intrinsics, so their thresholds are lower. */
+  private static final List<String> INTRINSIC_CLASSES =
+      List.of(
+          "org/nareva/masking/*", "sun/security/provider/SHA*", "sun/security/provider/DigestBase");
 
   /** The classes that loop over vectors or records. Elsewhere C2 costs more than it saves. */
   private static final List<String> SITE_C2_CLASSES =
@@ -86,7 +97,11 @@ final class CompilerOptions {
   private CompilerOptions() {}
 
   static List<String> createForRegion() {
-    List<String> options = restrictC2(REGIONAL_C2_CLASSES);
+    List<String> options = new ArrayList<>(List.of(QUIET));
+    options.addAll(EARLY_C1_OPTIONS);
+    options.addAll(LATE_C2_OPTIONS);
+    INTRINSIC_CLASSES.forEach(
+        pattern -> options.add(createCommand("CompileThresholdScaling", pattern, "0.02")));
     // Only C2 reads these profiles, and it compiles plain loops well without them.
     options.add("-XX:+UnlockDiagnosticVMOptions");
     for (String profile :

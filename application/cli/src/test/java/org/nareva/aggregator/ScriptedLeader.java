@@ -11,7 +11,6 @@ import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.signing.SummarySignatures;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Rounds;
-import org.nareva.aggregator.transfers.RunningSum;
 import org.nareva.aggregator.unmasking.KeyHolders;
 import org.nareva.aggregator.unmasking.ManifestUnmasking;
 import org.nareva.aggregator.v1.Child;
@@ -71,7 +70,7 @@ public final class ScriptedLeader {
     ManifestUnmasking.Outcome outcome;
     try (var holders = new KeyHolders(replica.config);
         var unmasking = new ManifestUnmasking(replica, holders, round)) {
-      outcome = unmasking.unmask(new RunningSum(replica).getTotal(round));
+      outcome = unmasking.unmask(sumAcceptedPayloads(replica, round));
     }
     int[] aggregate = outcome.result().aggregate();
     if (forgery == Forgery.AGGREGATE_WITH_EQUAL_FINGERPRINT) {
@@ -109,7 +108,7 @@ public final class ScriptedLeader {
     for (Child site : Rounds.getAcceptedChildren(round)) {
       shares.mergeFrom(region.readShares(site, spec));
     }
-    int[] total = new RunningSum(region).getTotal(round);
+    int[] total = sumAcceptedPayloads(region, round);
     BlobRef original = putSummary(total, shares.build(), spec);
     BlobRef forged = putSummary(addKernelVector(total, spec), shares.build(), spec);
     Offer.Builder offer =
@@ -156,6 +155,20 @@ public final class ScriptedLeader {
             .setRequestId(ByteString.copyFromUtf8("%016d".formatted(state.getVersionsCount())));
     writer.savePublished(
         state, version.setOperatorApproval(OperatorApprovals.sign(operator, version)));
+  }
+
+  private static int[] sumAcceptedPayloads(LocalReplica holder, Round round) throws IOException {
+    RoundSpec spec = holder.getSpec(round.getSpec());
+    int[] total = new int[spec.getPaddedLength()];
+    for (Child child : Rounds.getAcceptedChildren(round)) {
+      Offer offer = child.getOffer();
+      PayloadFormat.addTo(
+          total,
+          holder.getPayloads().getFile(Blobs.toId(offer.getPayload())),
+          spec,
+          PayloadKind.fromSiteCount(offer.getHeadersCount()));
+    }
+    return total;
   }
 
   private BlobRef putSummary(int[] total, ShareBundle shares, RoundSpec spec) throws IOException {

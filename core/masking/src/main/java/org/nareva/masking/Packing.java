@@ -11,6 +11,7 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.IntBuffer;
+import java.util.Arrays;
 import java.util.Objects;
 import jdk.incubator.vector.IntVector;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +81,7 @@ public final class Packing {
       throw new BufferOverflowException();
     }
     IntBuffer view = createWordView(out);
-    int[] words = new int[wordsPerBlock];
+    int[] words = new int[wordsPerBlock + STREAM_COUNT];
     int[] codes = new int[modulusSwitch == null ? 0 : Ring.DEGREE];
     for (int start = offset; start < offset + count; start += Ring.DEGREE) {
       modulus.checkResidues(values, start, Ring.DEGREE);
@@ -91,7 +92,7 @@ public final class Packing {
         modulusSwitch.switchBlock(codes, 0);
         packBlock(codes, 0, words);
       }
-      view.put(words);
+      view.put(words, 0, wordsPerBlock);
     }
     out.position(out.position() + (int) size);
   }
@@ -138,22 +139,18 @@ public final class Packing {
     return magnitudes.reduceLanes(MAX);
   }
 
+  /** No vector outlives an iteration: C2 would box it after an on-stack replacement. */
   private void packBlock(int[] values, int offset, int[] words) {
-    for (int stream = 0; stream < STREAM_COUNT; stream += INTS.length()) {
-      IntVector pending = IntVector.zero(INTS);
-      int wordIndex = stream;
-      int shift = 0;
-      for (int i = stream; i < Ring.DEGREE; i += STREAM_COUNT) {
-        IntVector value = IntVector.fromArray(INTS, values, offset + i);
-        pending = pending.or(value.lanewise(LSHL, shift));
-        shift += bitWidth;
-        if (shift >= Integer.SIZE) {
-          pending.intoArray(words, wordIndex);
-          wordIndex += STREAM_COUNT;
-          shift -= Integer.SIZE;
-          pending = value.lanewise(LSHR, bitWidth - shift);
-        }
-      }
+    Arrays.fill(words, 0, STREAM_COUNT, 0);
+    for (int i = 0; i < Ring.DEGREE; i += INTS.length()) {
+      int bitIndex = (i / STREAM_COUNT) * bitWidth;
+      int wordIndex = (bitIndex >>> 5) * STREAM_COUNT + (i & (STREAM_COUNT - 1));
+      int shift = bitIndex & 31;
+      IntVector value = IntVector.fromArray(INTS, values, offset + i);
+      IntVector.fromArray(INTS, words, wordIndex)
+          .or(value.lanewise(LSHL, shift))
+          .intoArray(words, wordIndex);
+      value.lanewise(LSHR, 1).lanewise(LSHR, 31 - shift).intoArray(words, wordIndex + STREAM_COUNT);
     }
   }
 

@@ -96,6 +96,11 @@ public final class SegmentPool {
     }
   }
 
+  /** Starts one task without waiting for it, as for a segment that has just arrived. */
+  public static <T> CompletableFuture<T> submit(Segment segment, Producer<T> producer) {
+    return submitTask(segment, producer, new AtomicBoolean());
+  }
+
   static boolean isPoolThread() {
     return IS_POOL_THREAD.get();
   }

@@ -129,7 +129,8 @@ public final class PayloadFormat {
     }
   }
 
-  private static int[] computeFingerprint(
+  /** Returns the part of the vector's fingerprint that {@code segment} contributes. */
+  public static int[] computeFingerprint(
       PackedVector vector, Segment segment, Fingerprint fingerprint) throws IOException {
     int[] sum = new int[Fingerprint.LENGTH];
     int[] values = new int[Math.min(CHUNK_LENGTH, segment.length())];

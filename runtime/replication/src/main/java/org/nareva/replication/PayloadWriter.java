@@ -2,6 +2,7 @@ package org.nareva.replication;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
 /** A resumable upload. Once a newer writer of the same payload opens, its writes fail. */
@@ -34,6 +35,12 @@ public interface PayloadWriter extends AutoCloseable {
       awaitFollowers();
     }
   }
+
+  /**
+   * Opens the local file, whose bytes before {@link #getOffset} are this upload's, but unverified.
+   * The caller closes it. Thread-safe.
+   */
+  FileChannel openStoredBytes() throws IOException;
 
   /**
    * Checks the hash and fsyncs the local copy.

@@ -13,6 +13,7 @@ import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rounds.TierRole;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.documents.PayloadKind;
 import org.nareva.replication.PayloadWriter;
 
 /** Verifies one stored summary as that of many regions, whose key holders never answer. */
@@ -34,7 +35,10 @@ public final class BlockedShareRelays implements AutoCloseable {
     Round round = replica.getRound();
     for (int index = 0; index < regionCount; index++) {
       Child child = round.getChildren(0).toBuilder().setId("region-" + index).build();
-      var task = new FutureTask<>(() -> validator.acceptPayload(round, child, writer));
+      var fingerprint =
+          new UploadFingerprint(
+              writer, replica.getSpec(round.getSpec()), PayloadKind.SUMMARY, replica.work);
+      var task = new FutureTask<>(() -> validator.acceptPayload(round, child, writer, fingerprint));
       threads.add(Thread.ofPlatform().daemon().start(task));
     }
   }

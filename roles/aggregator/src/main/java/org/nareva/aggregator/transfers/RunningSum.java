@@ -1,48 +1,71 @@
 package org.nareva.aggregator.transfers;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Round;
-import org.nareva.documents.PayloadFormat;
+import org.nareva.client.Blobs;
 import org.nareva.documents.PayloadKind;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.SiteHeader;
-import org.nareva.masking.Fingerprint;
+import org.nareva.documents.SumFile;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Phase;
-import org.nareva.protocol.v1.ShareBundle;
+import org.nareva.storage.BlobId;
 
 /**
- * The leader's sum of the accepted payloads: one vector, whatever the number of children.
+ * A regional leader's sum of the accepted payloads: one file, whatever the number of sites.
  *
  * <p>It is a cache of the replicated state. A new leader rebuilds it from the stored payloads, and
- * any failure during an addition discards it.
+ * any failure during an addition discards it. It is not fsynced, and nothing sends it before {@link
+ * #moveTotal} has renamed it.
  */
 public final class RunningSum {
+  private static final String FILE_NAME = "sum.tmp";
   private static final Duration IDLE_WAIT = Duration.ofSeconds(10);
 
+  /** A pass rewrites the sum, which costs as much as adding 3 payloads. Fewer wait for the seal. */
+  private static final int MIN_PASS_PAYLOAD_COUNT = 10;
+
+  /** Bounds the open files. */
+  private static final int MAX_PASS_PAYLOAD_COUNT = 64;
+
+  @FunctionalInterface
+  private interface Update {
+    void applyTo(SumFile file) throws IOException;
+  }
+
   private final LocalReplica replica;
+  private final Path path;
+
+  /** Guards the file and the fields below. */
   private final ReentrantLock lock = new ReentrantLock();
-  private final Set<String> addedChildren = new HashSet<>();
+
+  private final Set<String> addedSiteIds = new HashSet<>();
+  private @Nullable SumFile sum;
   private long roundNumber;
 
-  /** Reused: the collector would keep each round's vector until the heap reaches its limit. */
-  private int[] sum = {};
-
   /** A round in which a stored payload proved damaged. Its payloads are hashed again. */
-  private volatile long damagedRound;
+  private long damagedRound;
 
   public RunningSum(LocalReplica replica) {
     this.replica = replica;
+    path = replica.config.getDataDirectory().resolve(FILE_NAME);
   }
 
   /** Adds payloads as they are accepted, until interrupted. */
@@ -50,97 +73,122 @@ public final class RunningSum {
     try {
       while (true) {
         Signal.Subscription change = replica.applied.stateChanged.subscribe();
-        Round round = replica.getRound();
-        if (round.getNumber() != number || round.getPhase() == Phase.PHASE_ENDED) {
-          return;
+        lock.lockInterruptibly();
+        try {
+          Round round = replica.getRound();
+          if (round.getNumber() != number || round.getPhase() == Phase.PHASE_ENDED) {
+            return;
+          }
+          if (!Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED)
+              && listMissingSites(round).size() >= MIN_PASS_PAYLOAD_COUNT) {
+            updateSum(round, file -> addSites(file, round, listMissingSites(round)));
+          }
+        } finally {
+          lock.unlock();
         }
-        addMissing(round);
         change.await(IDLE_WAIT);
       }
     } finally {
-      discard(number);
+      deleteSum(number);
     }
   }
 
   /**
-   * Returns the masked sum of a sealed round, checked against the signed fingerprints. The next
-   * round overwrites it.
+   * Moves the masked sum of a sealed round to {@code target}, as a summary without shares, and
+   * feeds its bytes to {@code digest}. The sum is checked against the signed fingerprints.
    */
-  public int[] getTotal(Round round) throws IOException, InterruptedException {
+  public void moveTotal(Round round, Path target, MessageDigest digest)
+      throws IOException, InterruptedException {
     Rounds.requireSealed(round, round.getNumber());
-    int[] total = addMissing(round);
+    lock.lockInterruptibly();
+    try {
+      updateSum(round, file -> finishSum(file, round, target, digest));
+    } finally {
+      sum = null;
+      lock.unlock();
+    }
+  }
+
+  private void finishSum(SumFile file, Round round, Path target, MessageDigest digest)
+      throws IOException {
     RoundSpec spec = replica.getSpec(round.getSpec());
-    Fingerprint fingerprint = spec.createFingerprint();
+    List<Child> sites = listMissingSites(round);
+    int lastPassIndex = Math.max(0, sites.size() - MAX_PASS_PAYLOAD_COUNT);
+    addSites(file, round, sites.subList(0, lastPassIndex));
+    List<Path> payloads = getPayloadFiles(round, sites.subList(lastPassIndex, sites.size()));
     int[] expected =
         SiteHeader.sumFingerprints(SiteHeader.parseAll(Rounds.getAcceptedHeaders(round)), spec);
-    if (!Arrays.equals(fingerprint.compute(total), expected)) {
-      damagedRound = round.getNumber();
-      discard(round.getNumber());
-      throw new IOException("the sum of round " + round.getNumber() + " fails its fingerprint");
-    }
-    return total;
-  }
-
-  /** Writes {@link #getTotal} as a summary without shares. */
-  public void writeTotal(Round round, OutputStream output)
-      throws IOException, InterruptedException {
-    RoundSpec spec = replica.getSpec(round.getSpec());
-    lock.lockInterruptibly(); // A later round must not change the vector meanwhile.
-    try {
-      PayloadFormat.write(
-          output, spec, PayloadKind.SUMMARY, getTotal(round), ShareBundle.getDefaultInstance());
-    } finally {
-      lock.unlock();
+    try (var _ = replica.work.startOperation(computePassSize(round, payloads))) {
+      if (!Arrays.equals(file.finishSum(payloads, digest), expected)) {
+        throw new IOException("the sum of round " + round.getNumber() + " fails its fingerprint");
+      }
+      Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
     }
   }
 
-  private int[] addMissing(Round round) throws IOException, InterruptedException {
-    RoundSpec spec = replica.getSpec(round.getSpec());
-    lock.lockInterruptibly();
-    long number = round.getNumber();
+  private void addSites(SumFile file, Round round, List<Child> sites) throws IOException {
+    for (List<Child> batch : Lists.partition(sites, MAX_PASS_PAYLOAD_COUNT)) {
+      List<Path> payloads = getPayloadFiles(round, batch);
+      try (var _ = replica.work.startOperation(computePassSize(round, payloads))) {
+        file.addPayloads(payloads);
+      }
+      batch.forEach(site -> addedSiteIds.add(site.getId()));
+    }
+  }
+
+  private long computePassSize(Round round, List<Path> payloads) {
+    return (payloads.size() + 1) * replica.getSpec(round.getSpec()).getVectorSize(PayloadKind.SITE);
+  }
+
+  private List<Path> getPayloadFiles(Round round, List<Child> sites) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (Child site : sites) {
+      BlobId id = Blobs.toId(site.getOffer().getPayload());
+      files.add(
+          damagedRound == round.getNumber()
+              ? replica.getPayloads().getVerified(id)
+              : replica.getPayloads().getFile(id));
+    }
+    return files;
+  }
+
+  private List<Child> listMissingSites(Round round) {
+    boolean isCurrent = sum != null && roundNumber == round.getNumber();
+    return Rounds.getAcceptedChildren(round).stream()
+        .filter(site -> !isCurrent || !addedSiteIds.contains(site.getId()))
+        .toList();
+  }
+
+  /** Runs {@code update} on the sum of {@code round}, and discards the sum if that fails. */
+  private void updateSum(Round round, Update update) throws IOException {
+    if (sum == null || roundNumber != round.getNumber()) {
+      sum = new SumFile(path, replica.getSpec(round.getSpec()));
+      roundNumber = round.getNumber();
+      addedSiteIds.clear();
+    }
+    boolean isValid = false;
     try {
-      if (roundNumber != number) {
-        addedChildren.clear();
-        if (sum.length == spec.getPaddedLength()) {
-          Arrays.fill(sum, 0);
-        } else {
-          sum = new int[0]; // The heap holds only one vector.
-          sum = new int[spec.getPaddedLength()];
-        }
-      }
-      // Zero marks the sum as invalid until every addition below has completed.
-      roundNumber = 0;
-      for (Child child : Rounds.getAcceptedChildren(round)) {
-        if (addedChildren.add(child.getId())) {
-          PayloadKind kind = PayloadKind.fromSiteCount(child.getOffer().getHeadersCount());
-          var _ =
-              replica.readPayload(
-                  child,
-                  damagedRound == number,
-                  file -> {
-                    PayloadFormat.addTo(sum, file, spec, kind);
-                    return sum;
-                  });
-        }
-      }
-      roundNumber = number;
-      return sum;
+      update.applyTo(sum);
+      isValid = true;
     } catch (IOException e) {
-      damagedRound = number;
+      damagedRound = roundNumber;
       throw e;
     } catch (RefusedException e) {
-      damagedRound = number;
-      throw new IOException("a stored payload of round " + number + " is damaged", e);
+      damagedRound = roundNumber;
+      throw new IOException("a stored payload of round " + roundNumber + " is damaged", e);
     } finally {
-      lock.unlock();
+      if (!isValid) {
+        sum = null;
+      }
     }
   }
 
-  private void discard(long number) {
+  private void deleteSum(long number) throws IOException {
     lock.lock();
-    try {
+    try (var _ = replica.work.startOperation(0)) {
       if (roundNumber <= number) {
-        roundNumber = 0;
+        sum = null;
+        Files.deleteIfExists(path);
       }
     } finally {
       lock.unlock();

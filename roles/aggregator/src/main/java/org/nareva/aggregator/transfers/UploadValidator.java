@@ -98,7 +98,7 @@ final class UploadValidator {
   }
 
   /** Finishes and verifies an upload, and commits its acceptance. */
-  Receipt acceptPayload(Round round, Child child, PayloadWriter writer)
+  Receipt acceptPayload(Round round, Child child, PayloadWriter writer, UploadFingerprint fingerprint)
       throws IOException, InterruptedException {
     writer.finish();
     Offer offer = child.getOffer();
@@ -107,7 +107,7 @@ final class UploadValidator {
     Semaphore childPermit = childPermits.computeIfAbsent(child.getId(), _ -> new Semaphore(1));
     childPermit.acquire();
     try {
-      role.checkShares(offer, verifyPayload(child, spec, headers), spec);
+      role.checkShares(offer, verifyPayload(child, spec, headers, fingerprint), spec);
     } catch (RefusedException e) {
       throw rejectChild(round.getNumber(), child.getId(), e);
     } finally {
@@ -126,10 +126,14 @@ final class UploadValidator {
     return receipt;
   }
 
-  private ShareBundle verifyPayload(Child child, RoundSpec spec, List<Header> headers)
+  private ShareBundle verifyPayload(Child child, RoundSpec spec, List<Header> headers, UploadFingerprint fingerprint)
       throws IOException, InterruptedException {
+    boolean isVectorValid = fingerprint.matches(SiteHeader.sumFingerprints(headers, spec));
     verificationPermits.acquire();
     try {
+      if (isVectorValid) {
+        return replica.readShares(child, spec);
+      }
       // The child is at fault only if the bytes that fail are the bytes that it sent.
       return replica.readOrRepairPayload(child, file -> PayloadFormat.verify(file, spec, headers));
     } finally {

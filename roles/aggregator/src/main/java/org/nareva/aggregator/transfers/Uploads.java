@@ -21,6 +21,8 @@ import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.client.Blobs;
+import org.nareva.documents.PayloadKind;
+import org.nareva.documents.RoundSpec;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
@@ -46,7 +48,8 @@ final class Uploads {
   /** A region sends its copies while the leader is still committing the reservation. */
   private static final Duration COPY_RESERVATION_TIMEOUT = Duration.ofSeconds(2);
 
-  private record OpenUpload(Round round, Child child, PayloadWriter writer) {
+  private record OpenUpload(
+      Round round, Child child, PayloadWriter writer, UploadFingerprint fingerprint) {
     long getSize() {
       return child.getOffer().getPayload().getSize();
     }
@@ -184,6 +187,9 @@ final class Uploads {
         }
       }
       boolean isReplicated = writeChunk(upload, chunk);
+      if (!isCopy) {
+        upload.fingerprint().startStoredSegments();
+      }
       long size = upload.getSize();
       if (replica.group.isLeader()) {
         replica.listener.accept(
@@ -217,10 +223,12 @@ final class Uploads {
         throw new RefusedException(Reason.NOT_RESERVED, childId + " has no reservation");
       }
       BlobId id = Blobs.toId(child.getOffer().getPayload());
+      RoundSpec spec = replica.getSpec(round.getSpec());
+      PayloadKind kind = PayloadKind.fromSiteCount(child.getOffer().getHeadersCount());
+      PayloadWriter writer =
+          replica.getPayloads().openUpload(id, /* isDirect= */ replica.tier == Tier.NATIONAL);
       return new OpenUpload(
-          round,
-          child,
-          replica.getPayloads().openUpload(id, /* isDirect= */ replica.tier == Tier.NATIONAL));
+          round, child, writer, new UploadFingerprint(writer, spec, kind, replica.work));
     }
 
     private boolean hasOffer(long number) {
@@ -265,7 +273,7 @@ final class Uploads {
           open.writer().finish();
           sendReceipt(Receipt.getDefaultInstance());
         } else {
-          sendReceipt(validator.acceptPayload(open.round(), open.child(), open.writer()));
+          sendReceipt(validator.acceptPayload(open.round(), open.child(), open.writer(), open.fingerprint()));
         }
       } catch (CorruptPayloadException e) {
         // The first mismatch may be this group's own stored prefix, so the child starts again.
@@ -336,7 +344,13 @@ final class Uploads {
 
     private void releaseResources() {
       removeStream(this);
-      Optional.ofNullable(upload).ifPresent(open -> open.writer().close());
+      OpenUpload open = upload;
+      if (open != null) {
+        open.writer().close();
+        if (!isFinishing) {
+          open.fingerprint().cancelSegments();
+        }
+      }
     }
   }
 }

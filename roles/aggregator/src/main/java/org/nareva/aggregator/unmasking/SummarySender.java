@@ -1,14 +1,16 @@
 package org.nareva.aggregator.unmasking;
 
-import java.io.FilterOutputStream;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
-import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.security.DigestOutputStream;
 import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.Optional;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.signing.SummarySignatures;
@@ -20,12 +22,14 @@ import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
+import org.nareva.documents.PayloadKind;
 import org.nareva.documents.RoundSpec;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaSignature;
 import org.nareva.storage.BlobId;
+import org.nareva.tensors.ChannelChunks;
 
 /** Writes a sealed region's summary and delivers it to the national tier. */
 public final class SummarySender {
@@ -98,36 +102,28 @@ public final class SummarySender {
   private BlobId writeSummary(Round round, Path file) throws IOException, InterruptedException {
     RoundSpec spec = replica.getSpec(round.getSpec());
     MessageDigest digest = BlobId.createDigest();
-    deleteFile(file); // An earlier attempt's copies may still be reading it.
-    try (var output = new DigestOutputStream(createFile(file), digest)) {
-      sum.writeTotal(round, output);
-      // Concatenated bundles are one bundle, so only one site's shares are in memory.
-      for (Child site : Rounds.getAcceptedChildren(round)) {
-        output.write(replica.readShares(site, spec).toByteArray());
-      }
+    sum.moveTotal(round, file, digest);
+    long size = spec.getVectorSize(PayloadKind.SUMMARY);
+    // Concatenated bundles are one bundle, so only one site's shares are in memory.
+    for (Child site : Rounds.getAcceptedChildren(round)) {
+      byte[] shares = replica.readShares(site, spec).toByteArray();
+      appendShares(file, size, shares);
+      digest.update(shares);
+      size += shares.length;
     }
-    // The national tier rejects a region whose bytes twice differ from their hash.
-    try (var _ =
-        replica.work.startOperation(spec.getMaxPayloadSize(Rounds.countAcceptedSites(round)))) {
-      BlobId stored = BlobId.compute(file);
-      if (!stored.equals(BlobId.of(digest.digest(), stored.size()))) {
-        throw new IOException(file + " differs from the bytes that were written");
-      }
-      return stored;
-    }
+    return BlobId.of(digest.digest(), size);
   }
 
-  /** Times each call alone, since the caller may fetch a payload from a peer between two. */
-  private OutputStream createFile(Path file) throws IOException {
-    try (var _ = replica.work.startOperation(0)) {
-      return new FilterOutputStream(Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)) {
-        @Override
-        public void write(byte[] bytes, int offset, int length) throws IOException {
-          try (var _ = replica.work.startOperation(length)) {
-            out.write(bytes, offset, length);
-          }
-        }
-      };
+  /** The national tier rejects a region whose bytes twice differ from their hash. */
+  private void appendShares(Path file, long offset, byte[] shares) throws IOException {
+    try (var _ = replica.work.startOperation(shares.length);
+        FileChannel channel = FileChannel.open(file, READ, WRITE)) {
+      ChannelChunks.writeFully(channel, offset, ByteBuffer.wrap(shares));
+      ByteBuffer stored = ByteBuffer.allocate(shares.length);
+      ChannelChunks.readFully(channel, offset, stored);
+      if (!Arrays.equals(stored.array(), shares)) {
+        throw new IOException(file + " differs from the bytes that were written");
+      }
     }
   }
 

@@ -46,6 +46,9 @@ final class Blob {
   /** A read of a bad sector can take seconds, so it is not repeated for each call. */
   private static final long REREAD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A prefix is written back after each such size, so that little is left for its seal. */
+  private static final long FLUSH_INTERVAL_SIZE = 16 << 20;
+
   private final BlobId id;
   private final Path prefixFile;
   private final Path completeFile;
@@ -66,6 +69,7 @@ final class Blob {
   private boolean startedAsNonRecyclable;
 
   private boolean hasTrailer;
+  private volatile boolean isFlushing;
   private volatile long length;
   private volatile boolean complete;
   private volatile long lastAppendNanos = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
@@ -191,6 +195,10 @@ final class Blob {
       throw e;
     }
     updateParity(newData, end);
+    if (!isFlushing && end / FLUSH_INTERVAL_SIZE > length / FLUSH_INTERVAL_SIZE) {
+      isFlushing = true;
+      Thread.startVirtualThread(this::flushPrefix);
+    }
     origin = verifier.getOrigin();
     length = end;
     lastAppendNanos = System.nanoTime();
@@ -319,6 +327,25 @@ final class Blob {
     }
   }
 
+  /** Holds the file lock, since the kernel reports a failed write-back to only one fsync. */
+  private void flushPrefix() {
+    synchronized (fileLock) {
+      try (var _ = work.startOperation(id.size());
+          FileChannel channel = FileChannel.open(prefixFile, WRITE)) {
+        try {
+          forceFile(channel);
+        } catch (IOException e) {
+          writeFailureHandler.accept(e);
+          deletePrefix();
+        }
+      } catch (IOException e) {
+        LOGGER.debug("{} was not flushed: {}", prefixFile, e.toString()); // Sealed or deleted.
+      } finally {
+        isFlushing = false;
+      }
+    }
+  }
+
   private static void forceFile(FileChannel channel) throws IOException {
     FSYNC_PERMITS.acquireUninterruptibly();
     try {
@@ -439,7 +466,7 @@ final class Blob {
     return origin.id() == before.id() ? before : Origin.UNKNOWN;
   }
 
-  private FileChannel openForReading() throws IOException {
+  FileChannel openForReading() throws IOException {
     try {
       return FileChannel.open(complete ? completeFile : prefixFile, READ);
     } catch (NoSuchFileException e) {

@@ -3,7 +3,6 @@ package org.nareva.replication.payloads;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +22,10 @@ final class PrefixParity {
   private final long startOffset;
   private final List<CRC32C> checksums = new ArrayList<>();
   private final byte[] parity = new byte[BLOCK_SIZE];
+
+  /** The added bytes, at their offset in the block: C2 vectorizes only a loop with one index. */
+  private final byte[] addedBytes = new byte[BLOCK_SIZE];
+
   private long endOffset;
 
   /** Covers the bytes that are appended to {@code file} from {@code startOffset}. */
@@ -40,8 +43,9 @@ final class PrefixParity {
       if (blockOffset == 0) {
         checksums.add(new CRC32C());
       }
-      checksums.getLast().update(data.slice(position, count));
-      xorBytes(parity, blockOffset, data.slice(position, count));
+      data.get(position, addedBytes, blockOffset, count);
+      checksums.getLast().update(addedBytes, blockOffset, count);
+      xorBytes(parity, addedBytes, blockOffset, blockOffset + count);
       position += count;
       endOffset += count;
     }
@@ -69,7 +73,8 @@ final class PrefixParity {
     byte[] block = parity.clone();
     for (int index = 0; index < checksums.size(); index++) {
       if (index != damagedIndex) {
-        xorBytes(block, 0, ByteBuffer.wrap(readBlock(content, index)));
+        byte[] other = readBlock(content, index);
+        xorBytes(block, other, 0, other.length);
       }
     }
     boolean isRepairable = matchesChecksum(damagedIndex, block);
@@ -105,15 +110,9 @@ final class PrefixParity {
     return (int) Math.min(BLOCK_SIZE, endOffset - getOffset(index));
   }
 
-  private static void xorBytes(byte[] target, int targetOffset, ByteBuffer source) {
-    ByteBuffer words = ByteBuffer.wrap(target).order(ByteOrder.nativeOrder());
-    source.order(ByteOrder.nativeOrder());
-    int index = targetOffset;
-    for (; source.remaining() >= Long.BYTES; index += Long.BYTES) {
-      words.putLong(index, words.getLong(index) ^ source.getLong());
-    }
-    for (; source.hasRemaining(); index++) {
-      target[index] ^= source.get();
+  private static void xorBytes(byte[] target, byte[] source, int start, int end) {
+    for (int index = start; index < end; index++) {
+      target[index] ^= source[index];
     }
   }
 }

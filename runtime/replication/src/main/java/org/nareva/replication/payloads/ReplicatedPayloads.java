@@ -3,6 +3,7 @@ package org.nareva.replication.payloads;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -280,6 +281,11 @@ public final class ReplicatedPayloads implements Payloads {
     @Override
     public void awaitFollowers() throws IOException {
       runWatched(() -> push.awaitStored(offset - MAX_MAJORITY_LAG));
+    }
+
+    @Override
+    public FileChannel openStoredBytes() throws IOException {
+      return blob.openForReading();
     }
 
     @Override
