@@ -31,7 +31,9 @@ final class CompilerOptions {
           "-XX:Tier4CompileThreshold=1000000",
           "-XX:Tier4BackEdgeThreshold=2000000");
 
-  /** Their iterations are slow in C1, which lacks their intrinsics, so their thresholds are lower. */
+  /**
+   * Their iterations are slow in C1, which lacks their intrinsics, so their thresholds are lower.
+   */
   private static final List<String> INTRINSIC_CLASSES =
       List.of(
           "org/nareva/masking/*", "sun/security/provider/SHA*", "sun/security/provider/DigestBase");

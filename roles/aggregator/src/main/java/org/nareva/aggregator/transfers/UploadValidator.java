@@ -98,7 +98,8 @@ final class UploadValidator {
   }
 
   /** Finishes and verifies an upload, and commits its acceptance. */
-  Receipt acceptPayload(Round round, Child child, PayloadWriter writer, UploadFingerprint fingerprint)
+  Receipt acceptPayload(
+      Round round, Child child, PayloadWriter writer, UploadFingerprint fingerprint)
       throws IOException, InterruptedException {
     writer.finish();
     Offer offer = child.getOffer();
@@ -126,7 +127,8 @@ final class UploadValidator {
     return receipt;
   }
 
-  private ShareBundle verifyPayload(Child child, RoundSpec spec, List<Header> headers, UploadFingerprint fingerprint)
+  private ShareBundle verifyPayload(
+      Child child, RoundSpec spec, List<Header> headers, UploadFingerprint fingerprint)
       throws IOException, InterruptedException {
     boolean isVectorValid = fingerprint.matches(SiteHeader.sumFingerprints(headers, spec));
     verificationPermits.acquire();

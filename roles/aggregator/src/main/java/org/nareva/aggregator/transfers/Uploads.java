@@ -273,7 +273,9 @@ final class Uploads {
           open.writer().finish();
           sendReceipt(Receipt.getDefaultInstance());
         } else {
-          sendReceipt(validator.acceptPayload(open.round(), open.child(), open.writer(), open.fingerprint()));
+          sendReceipt(
+              validator.acceptPayload(
+                  open.round(), open.child(), open.writer(), open.fingerprint()));
         }
       } catch (CorruptPayloadException e) {
         // The first mismatch may be this group's own stored prefix, so the child starts again.
