@@ -29,6 +29,7 @@ import org.nareva.tensors.SegmentPool;
  */
 public final class SumFile {
   /** What a pass has written for one segment. */
+  @SuppressWarnings("ArrayRecordComponent")
   private record WrittenSegment(int[] fingerprint, long checksum) {}
 
   private final Path path;
