@@ -239,7 +239,7 @@ public final class JvmCommand {
           (160 + 2L * nodeCount) * MIB
               + countBusyNodes(nodeCount) * 13L * vectorSize
               + SiteProcess.computeSecretsSize(nodeCount, dimension);
-      case REGION -> nodeCount * 104 * MIB;
+      case REGION -> nodeCount * 104L * MIB;
       case NATIONAL, OPERATOR -> nodeCount * (512 * MIB + 16 * vectorSize);
       case KEY_HOLDER -> nodeCount * 512L * MIB;
     };
