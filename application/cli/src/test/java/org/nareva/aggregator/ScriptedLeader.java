@@ -33,6 +33,8 @@ import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.Version;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.IntSource;
+import org.nareva.tensors.IntStore;
 import org.nareva.tensors.Safetensors;
 import org.nareva.tensors.TensorLayout;
 
@@ -67,12 +69,14 @@ public final class ScriptedLeader {
     GroupState state = getState();
     Round round = state.getRound();
     RoundSpec spec = replica.getSpec(round.getSpec());
+    var deriver = new VersionDeriver(replica);
+    int[] unmasked = new int[spec.getPaddedLength()];
     ManifestUnmasking.Outcome outcome;
     try (var holders = new KeyHolders(replica.config);
         var unmasking = new ManifestUnmasking(replica, holders, round)) {
-      outcome = unmasking.unmask(sumAcceptedPayloads(replica, round));
+      outcome = unmasking.unmask(sums -> deriver.unmaskTotal(round, sums, IntStore.wrap(unmasked)));
     }
-    int[] aggregate = outcome.result().aggregate();
+    int[] aggregate = unmasked;
     if (forgery == Forgery.AGGREGATE_WITH_EQUAL_FINGERPRINT) {
       aggregate =
           IntStream.of(addKernelVector(aggregate, spec)).map(spec.getModulus()::center).toArray();
@@ -80,11 +84,11 @@ public final class ScriptedLeader {
     if (forgery == Forgery.AGGREGATE) {
       aggregate[0]++;
     } else if (forgery == Forgery.KEY_SUM) {
-      outcome.result().keySum()[0] = spec.getModulus().reduce(outcome.result().keySum()[0] + 1L);
+      outcome.keySum()[0] = spec.getModulus().reduce(outcome.keySum()[0] + 1L);
     }
     KeySum keySum = VersionWriter.createKeySum(outcome);
     Version.Builder version =
-        new VersionDeriver(replica).deriveVersion(state, keySum, aggregate).toBuilder();
+        deriver.deriveVersion(state, keySum, IntSource.wrap(aggregate)).toBuilder();
     Version initial = Rounds.parseVersion(state.getVersions(0));
     if (forgery == Forgery.WEIGHTS) {
       version.setWeights(putChangedTensors(initial.getWeights()));

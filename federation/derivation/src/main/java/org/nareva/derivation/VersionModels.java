@@ -17,6 +17,7 @@ import org.nareva.model.hospital.RiskCalibration;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Version;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
 
 /** Recomputes the model files that a record names, for signers and auditors. */
@@ -88,7 +89,7 @@ public final class VersionModels {
     return label.equals(expected.getLabel()) || (isOptional && label.isEmpty());
   }
 
-  public static boolean matchesAggregate(Version version, int[] aggregate) throws IOException {
+  public static boolean matchesAggregate(Version version, IntSource aggregate) throws IOException {
     MessageDigest digest = Hashes.createDigest();
     Safetensors.writeInts(
         new DigestOutputStream(OutputStream.nullOutputStream(), digest), "aggregate", aggregate);
