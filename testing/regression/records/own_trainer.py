@@ -72,6 +72,7 @@ sites = [{sites}]
 """,
     )
     for site_id in federation.list_nodes("*-site-*"):
+        (federation.get_node(site_id) / "records.toml").write_text('patient_id = "mrn"\n')
         federation.update_policy(site_id, trust_trainer_clipping=True)
         if training_duration:
             federation.update_policy(site_id, training_duration=training_duration)

@@ -52,8 +52,8 @@ def combine_hash(prefix, text):
 
 
 def compute_feature_index(column, category, dimension):
-    """Returns the weight index of a category. Both names must be in lower case."""
-    return 1 + (combine_hash(combine_hash(0, column), category) * (dimension - 1) >> 64)
+    """Returns the index of a category in a histogram round. Both names must be in lower case."""
+    return 1 + (combine_hash(combine_hash(0, column), category) * (dimension - 1) >> 64) * 3 // 8
 
 
 class Federation:

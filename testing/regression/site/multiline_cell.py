@@ -12,7 +12,7 @@ import io
 import sys
 
 sys.dont_write_bytecode = True
-from harness import run_main
+from harness import require, run_main
 from sensitivity import measure_category, run_statistics_round
 
 VISIT_COUNT = 468
@@ -41,6 +41,7 @@ def run_scenario(product, work_directory, is_control):
         sep="\n",
     )
     shift, deviation = measure_category(federation, "z992")
+    require(measure_category(federation, "a3")[0] > 100 * deviation, "a common diagnosis is not at its index")
     return (
         abs(shift) <= 1 + 5 * deviation,
         (

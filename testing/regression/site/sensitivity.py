@@ -8,7 +8,7 @@ DIMENSION = 60000
 SITE_COUNT = 8
 
 
-def run_statistics_round(product, work_directory, first_file, other_file, epsilon=3):
+def run_statistics_round(product, work_directory, first_file, other_file, epsilon=3, planned_rounds=20):
     """Site 0 gets the bytes `first_file`, and every other site `other_file`."""
     for index in range(SITE_COUNT):
         (work_directory / f"{index}.csv").write_bytes(other_file if index else first_file)
@@ -22,7 +22,7 @@ dimension = {DIMENSION}
 [privacy]
 unit = "patient"
 epsilon = {epsilon}
-planned_rounds = 20
+planned_rounds = {planned_rounds}
 [schedule]
 period = "2s"
 deadline = "60s"

@@ -14,7 +14,8 @@ from harness import run_main
 from sensitivity import measure_category, run_statistics_round
 
 VISIT_COUNT = 468
-RECORD_VALUE = 1 / (2.2 * math.sqrt(3)) / (1 + 1 / 1024 + 1 / 128)
+# A negative row has two equal values, which share the norm that the two size bins leave.
+RECORD_VALUE = math.sqrt((1 - 2 * 0.2**2) / 2) / (1 + 1 / 1024 + 1 / 128)
 
 
 def build_file(visit_count, name):
