@@ -33,6 +33,7 @@ The constraint: whether a site takes part, and how it reads other patients' rows
 | --- | --- |
 | Two stray quotes in a row | Fixed. The splitter reported only the first, which could be in an unread column. |
 | An undeclared line break in a cell | Any open quote now raises the alert; before, a cell whose lines all had the right field count raised none. The lines still count as rows: they have the bytes of other patients' rows between two stray quotes. |
+| The last line of such a cell | Fixed for prose. `7,"Dialysis` and `2020-01-01, stable",Z992,1` gave the second line a valid id and field count, so one patient's 468 visits became 468 patients, and moved a published total by 234 times the sensitivity. The regression case had passed only because it read an index of the earlier layout. Skipping every line with an unpaired closing quote loses `9,wound 2",A,1`, which must be read. Skipping it only below an incomplete row with an open quote failed the neighbors' property in 3 of 120 seeds. Chosen: skip a line whose field starts with a space and ends with an unpaired quote, which depends on no other line. |
 | A second header with the same names in another order | Fixed: it applies to the rows below. Each of its fields is a column name, its id too, so no patient owns it. Rejecting the file was the other option, and loses a readable export. |
 | A second header with new names | No fix. A row with an id and words in its typed cells looks the same, and would let one patient change all later rows. |
 | Every row ends with a separator | No fix. Declining "if no row is valid", or above any fraction, has neighbors on both sides of its threshold. Reading each such row by itself misreads a shifted one whose last cell is empty: with a missing label and an unquoted comma, the flag before the label becomes the label. That would turn an alerted waste into a wrong record. |

@@ -3,24 +3,24 @@
 
 A UTF-16 file with LF line ends. Each of one patient's 468 rows ends with an ignored name column whose last character
 is half of a surrogate pair, as after truncation to a column width. The row after each belongs to another patient with
-diagnosis Z992. In the control, the name is complete. The published total at Z992 must be that of those 468 patients.
+diagnosis Z992. In the control, the name is complete. The published total at Z992 must be that at Z993, which 468
+patients in other rows have.
 """
 
 import math
 import sys
 
 sys.dont_write_bytecode = True
-from harness import run_main
+from harness import require, run_main
 from sensitivity import measure_category, run_statistics_round
 
 VISIT_COUNT = 468
-# A negative row has two equal values, which share the norm that the two size bins leave.
-RECORD_VALUE = math.sqrt((1 - 2 * 0.2**2) / 2) / (1 + 1 / 1024 + 1 / 128)
 
 
 def build_file(visit_count, name):
     lines = ["mrn,diagnosis,readmitted,name"]
     lines += [f"{1000 + index},A{index % 10},{int(index % 7 == 0)},Lee" for index in range(20000)]
+    lines += [f"{200000 + visit},Z993,0,Lee" for visit in range(visit_count)]
     for visit in range(visit_count):
         lines += [f"7,N186,1,{name}", f"{100000 + visit},Z992,0,Lee"]
     return ("\ufeff" + "\n".join(lines) + "\n").encode("utf-16-le", "surrogatepass")
@@ -34,7 +34,9 @@ def run_scenario(product, work_directory, is_control):
         sep="\n",
     )
     total, deviation = measure_category(federation, "z992")
-    shift = total - VISIT_COUNT * RECORD_VALUE
+    reference, _ = measure_category(federation, "z993")
+    require(reference > 20 * deviation, f"{VISIT_COUNT} ordinary patients add only {reference:.1f} B")
+    shift, deviation = total - reference, math.sqrt(2) * deviation
     return (
         abs(shift) <= 1 + 5 * deviation,
         (

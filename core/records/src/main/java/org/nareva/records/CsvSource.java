@@ -117,6 +117,10 @@ final class CsvSource implements RowSource {
       return Row.createMalformed(
           line, declaration.multilineCells() ? "a quote is not closed" : OPEN_QUOTE);
     }
+    // A note's commas can give its last line the header's field count, and any id.
+    if (fields.endsQuotedSentence() && !reportsOpenQuotes) {
+      return Row.createMalformed(line, OPEN_QUOTE);
+    }
     if (matchesHeader) {
       return new Row(
           line,

@@ -21,8 +21,14 @@ final class FieldSplitter {
    *
    * @param strayQuoteIndices the fields whose opening quote is text
    * @param hasOpenQuote whether such a field had no further quote, so that it may continue below
+   * @param endsQuotedSentence whether a field starts with a space and ends with an unpaired quote, as
+   *     the text after a comma does in the last line of a multi-line cell
    */
-  record Fields(List<String> values, List<Integer> strayQuoteIndices, boolean hasOpenQuote) {}
+  record Fields(
+      List<String> values,
+      List<Integer> strayQuoteIndices,
+      boolean hasOpenQuote,
+      boolean endsQuotedSentence) {}
 
   private final char separator;
   private final boolean hasQuoting;
@@ -37,6 +43,7 @@ final class FieldSplitter {
     List<String> values = new ArrayList<>();
     List<Integer> strayQuoteIndices = new ArrayList<>();
     boolean hasOpenQuote = false;
+    boolean endsQuotedSentence = false;
     int end = -1;
     do {
       int start = end + 1;
@@ -56,8 +63,13 @@ final class FieldSplitter {
         end++;
       }
       values.add(text.substring(start, end));
+      endsQuotedSentence |= hasQuoting && isEndOfQuotedSentence(values.getLast());
     } while (end < text.length());
-    return new Fields(values, strayQuoteIndices, hasOpenQuote);
+    return new Fields(values, strayQuoteIndices, hasOpenQuote, endsQuotedSentence);
+  }
+
+  private static boolean isEndOfQuotedSentence(String field) {
+    return field.startsWith(" ") && field.stripTrailing().endsWith("\"") && field.chars().filter(c -> c == '"').count() % 2 == 1;
   }
 
   /** Returns the index of the first quote from {@code start} that is not doubled, or -1. */

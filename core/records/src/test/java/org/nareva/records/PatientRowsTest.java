@@ -159,6 +159,12 @@ class PatientRowsTest {
   }
 
   @Test
+  void lastLineOfAnUndeclaredMultilineCellIsNoRecord() throws IOException {
+    assertThat(readIds("mrn,note,code,label\n9,\"Dialysis\n20200101, stable\",A,1\n2,seen,B,0\n"))
+        .containsExactly("2");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "a row between two stray quotes has the same bytes",
       withExceptions = MultipleFailuresError.class)
