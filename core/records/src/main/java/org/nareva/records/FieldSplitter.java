@@ -21,8 +21,8 @@ final class FieldSplitter {
    *
    * @param strayQuoteIndices the fields whose opening quote is text
    * @param hasOpenQuote whether such a field had no further quote, so that it may continue below
-   * @param endsQuotedSentence whether a field starts with a space and ends with an unpaired quote, as
-   *     the text after a comma does in the last line of a multi-line cell
+   * @param endsQuotedSentence whether a field starts with a space and ends with an unpaired quote,
+   *     as the text after a comma does in the last line of a multi-line cell
    */
   record Fields(
       List<String> values,
@@ -69,7 +69,9 @@ final class FieldSplitter {
   }
 
   private static boolean isEndOfQuotedSentence(String field) {
-    return field.startsWith(" ") && field.stripTrailing().endsWith("\"") && field.chars().filter(c -> c == '"').count() % 2 == 1;
+    return field.startsWith(" ")
+        && field.stripTrailing().endsWith("\"")
+        && field.chars().filter(c -> c == '"').count() % 2 == 1;
   }
 
   /** Returns the index of the first quote from {@code start} that is not doubled, or -1. */
