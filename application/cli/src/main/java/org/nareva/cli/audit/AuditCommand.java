@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.audit.Auditor;
 import org.nareva.audit.ViolationException;
 import org.nareva.cli.common.Output;
+import org.nareva.cli.common.ProgressBar;
 import org.nareva.cli.common.ReadApiOptions;
 import org.nareva.client.ModelReader;
 import org.nareva.config.RootKey;
@@ -111,9 +112,10 @@ final class AuditCommand implements Callable<Integer> {
             : OptionalLong.of(new Budget(maxEpsilon, delta, 1).getCap());
     Path directory = Files.createTempDirectory("nareva-audit-");
     Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteDirectory(directory)));
-    try (ModelReader reader = new ModelReader(readApi.openEndpoints(), rootPublicKey)) {
+    try (ModelReader reader = new ModelReader(readApi.openEndpoints(), rootPublicKey);
+        var progress = ProgressBar.create(spec.commandLine().getErr())) {
       return Auditor.verifyHistory(
-          reader, new Auditor.Options(roster, rootPublicKey, stateFile, directory, cap));
+          reader, new Auditor.Options(roster, rootPublicKey, stateFile, directory, cap, progress));
     }
   }
 
