@@ -165,8 +165,7 @@ final class VersionVerifier {
 
     IntSource aggregate = runCheck(Rule.AGGREGATE, () -> verifyAggregate(manifest));
     ServerStep step =
-        ServerStep.create(
-            roster, manifest.getSpec(), aggregate, manifest.getHeaders());
+        ServerStep.create(roster, manifest.getSpec(), aggregate, manifest.getHeaders());
     Optional<FloatTensors> state =
         previous.isPacked()
             ? TaskFailures.awaitResult(previous.recomputedState())

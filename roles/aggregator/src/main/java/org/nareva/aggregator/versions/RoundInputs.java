@@ -40,8 +40,7 @@ record RoundInputs(Roster roster, RoundManifest manifest, IntSource aggregate) {
   }
 
   ServerStep createStep() {
-    return ServerStep.create(
-        roster, manifest.getSpec(), aggregate, manifest.getHeaders());
+    return ServerStep.create(roster, manifest.getSpec(), aggregate, manifest.getHeaders());
   }
 
   /** Overwrites the values of {@code previousState}. */

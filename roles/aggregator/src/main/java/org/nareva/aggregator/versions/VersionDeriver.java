@@ -40,7 +40,6 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.DurableFiles;
 import org.nareva.storage.TaskFailures;
-import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.IntSource;
 import org.nareva.tensors.IntStore;
 import org.nareva.tensors.Safetensors;
