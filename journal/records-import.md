@@ -33,9 +33,13 @@ The constraint: whether a site takes part, and how it reads other patients' rows
 | --- | --- |
 | Two stray quotes in a row | Fixed. The splitter reported only the first, which could be in an unread column. |
 | An undeclared line break in a cell | Any open quote now raises the alert; before, a cell whose lines all had the right field count raised none. The lines still count as rows: they have the bytes of other patients' rows between two stray quotes. |
+| The last line of such a cell | Fixed for prose. `7,"Dialysis` and `2020-01-01, stable",Z992,1` gave the second line a valid id and field count, so one patient's 468 visits became 468 patients, and moved a published total by 234 times the sensitivity. The regression case had passed only because it read an index of the earlier layout. Skipping every line with an unpaired closing quote loses `9,wound 2",A,1`, which must be read. Skipping it only below an incomplete row with an open quote failed the neighbors' property in 3 of 120 seeds. Chosen: skip a line whose field starts with a space and ends with an unpaired quote, which depends on no other line. |
 | A second header with the same names in another order | Fixed: it applies to the rows below. Each of its fields is a column name, its id too, so no patient owns it. Rejecting the file was the other option, and loses a readable export. |
 | A second header with new names | No fix. A row with an id and words in its typed cells looks the same, and would let one patient change all later rows. |
 | Every row ends with a separator | No fix. Declining "if no row is valid", or above any fraction, has neighbors on both sides of its threshold. Reading each such row by itself misreads a shifted one whose last cell is empty: with a missing label and an unquoted comma, the flag before the label becomes the label. That would turn an alerted waste into a wrong record. |
 | Totals with a count in the id column | No fix. The row is a valid record. Comparing it with the count or sums of the rows above makes it depend on every other patient. |
 | `250.0` without a code system | No fix in one cell, since pandas writes the integer 470 as `470.0`. Deciding by the column lets one patient's `250.01` change everybody's features, and lets two hospitals differ. |
 | A recreated, killed export whose directory then changes | No fix: its inode and times equal those of a correct rename, as above. A partial file at the first start has no earlier state to compare with. |
+
+Of 65 respellings of one export through `records import`, 45 gave the same snapshot, 5 were rejected with their cause, and 10 differed only in a cell's typed text or on purpose.
+Of the other 5, two differ only in text that the encoding normalizes, and three give ids a thousands separator. Those stay distinct, except that `1.000` is the id `1`, as for `250.0` above: the two patients then share one clip norm.

@@ -16,8 +16,8 @@ import org.nareva.privacy.Calibration;
 import org.nareva.privacy.SumRange;
 import org.nareva.records.FeatureMap;
 import org.nareva.records.RecordSchema;
-import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.InvalidTensorFileException;
+import org.nareva.tensors.TensorInfo;
 
 /**
  * The parameters of a federation, signed as part of its roster.
@@ -188,7 +188,7 @@ public record Settings(
   }
 
   /** Requires that {@code model} may become a version under these settings. */
-  public void requirePublishable(FloatTensors model) throws InvalidTensorFileException {
+  public void requirePublishable(TensorInfo model) throws InvalidTensorFileException {
     ModelDescription.requirePublishable(model, records);
     if (FeatureMap.fromModel(model, records).hasKnots() && unit != PrivacyUnit.PATIENT) {
       throw new InvalidTensorFileException(

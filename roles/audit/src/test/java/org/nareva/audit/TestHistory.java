@@ -16,10 +16,12 @@ import java.util.stream.IntStream;
 import org.nareva.config.Member;
 import org.nareva.config.NodePlan;
 import org.nareva.config.Roster;
+import org.nareva.derivation.DeltaOptimizer.ModelPaths;
+import org.nareva.derivation.ModelDescriptions;
 import org.nareva.derivation.ServerStep;
 import org.nareva.documents.ManifestApprovals;
 import org.nareva.documents.OperatorApprovals;
-import org.nareva.documents.PayloadFormat;
+import org.nareva.documents.PackedAggregate;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.SiteHeader;
 import org.nareva.documents.VersionSignatures;
@@ -27,6 +29,7 @@ import org.nareva.documents.Versions;
 import org.nareva.documents.testing.TestFederation;
 import org.nareva.masking.Fingerprint;
 import org.nareva.model.Checkpoint;
+import org.nareva.model.ModelDescription.Privacy;
 import org.nareva.model.hospital.RiskCalibration;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Approvals;
@@ -37,7 +40,9 @@ import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.Version;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorFile;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -117,7 +122,13 @@ final class TestHistory {
 
   void publishRound(Consumer<Round> edit) throws IOException {
     Round round =
-        new Round(federation.getRoster(), lastRound + 1, versions.getLast().getWeights().getHash());
+        new Round(
+            federation.getRoster(),
+            lastRound + 1,
+            (versions.getLast().hasDelta()
+                    ? versions.getLast().getDelta()
+                    : versions.getLast().getWeights())
+                .getHash());
     edit.accept(round);
     lastRound = round.number;
     Roster roster = round.roster;
@@ -147,7 +158,10 @@ final class TestHistory {
     round.editApprovals.accept(approvals);
     putFile("roster", roster.toBytes().toByteArray());
     Version.Builder record =
-        applyStep(round, ServerStep.create(roster, spec, aggregate, SiteHeader.parseAll(headers)))
+        applyStep(
+                round,
+                ServerStep.create(
+                    roster, spec, IntSource.wrap(aggregate), SiteHeader.parseAll(headers)))
             .setRound(round.number)
             .setSiteCount(sites.size())
             .setAggregate(putInts("aggregate", aggregate))
@@ -156,7 +170,7 @@ final class TestHistory {
             .setApprovals(putFile("approvals", approvals.build().toByteArray()));
     if (packsAggregates) {
       var packed = new ByteArrayOutputStream();
-      PayloadFormat.writeAggregate(packed, spec, aggregate);
+      PackedAggregate.write(packed, spec, IntSource.wrap(aggregate));
       record.setPackedAggregate(putFile("packed_aggregate", packed.toByteArray()));
     }
     round.editRecord.accept(record);
@@ -202,13 +216,34 @@ final class TestHistory {
   }
 
   private Version.Builder applyStep(Round round, ServerStep step) throws IOException {
-    Checkpoint next = step.apply(getFile((versions.size() - 1) + ".optimizer_state"));
-    byte[] weights = encodeTensors(next.weights());
-    byte[] state = encodeTensors(next.optimizerState());
+    Path previousState = getFile((versions.size() - 1) + ".optimizer_state");
+    if (step.producesDelta(TensorFile.readInfo(previousState))) {
+      var paths = new ModelPaths(getFile("weights"), getFile("optimizer_state"));
+      Version derived =
+          step.applyDelta(
+              versions.getLast(),
+              new ModelPaths(getFile((versions.size() - 1) + ".weights"), previousState),
+              ModelDescriptions.create(round.roster, Privacy.NOISED),
+              paths,
+              getFile("delta"));
+      return createEditedRecord(
+              round,
+              Files.readAllBytes(paths.weights()),
+              Files.readAllBytes(paths.optimizerState()))
+          .setDelta(derived.getDelta())
+          .setRiskCalibration(derived.getRiskCalibration());
+    }
+    Checkpoint next = step.apply(previousState);
+    return createEditedRecord(
+            round, encodeTensors(next.weights()), encodeTensors(next.optimizerState()))
+        .setRiskCalibration(RiskCalibration.fromWeights(next.weights()).getLabel());
+  }
+
+  private Version.Builder createEditedRecord(Round round, byte[] weights, byte[] state)
+      throws IOException {
     round.editWeights.accept(weights);
     round.editOptimizerState.accept(state);
-    return createRecord(weights, state)
-        .setRiskCalibration(RiskCalibration.fromWeights(next.weights()).getLabel());
+    return createRecord(weights, state);
   }
 
   private Version.Builder createRecord(byte[] weights, byte[] state) throws IOException {

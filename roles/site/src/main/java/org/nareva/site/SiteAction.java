@@ -4,6 +4,7 @@ import org.nareva.documents.RoundSpec;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.Version;
 import org.nareva.site.ledger.LedgerEntry;
 
 /** The next step of a site's round, as {@link SiteStateMachine} decides it. */
@@ -15,10 +16,10 @@ public sealed interface SiteAction {
   /**
    * Fetch {@code model}, then continue with {@link RoundProgress#withModel}.
    *
-   * @param weights the exact weights of the signed version whose training model is {@code model}.
-   *     An own trainer gets these instead, since a training copy is rounded.
+   * @param version the signed one whose training model is {@code model}. An own trainer gets its
+   *     exact weights, since a training copy is rounded.
    */
-  record Download(BlobRef model, BlobRef weights) implements SiteAction {}
+  record Download(BlobRef model, Version version) implements SiteAction {}
 
   /** Wait for a later view. */
   record AwaitSpec() implements SiteAction {}

@@ -7,6 +7,7 @@ import java.util.Map;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.ModelFile;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.TensorInfo;
 
 /**
  * What is known about a version's predicted risks without records. No value means that they are
@@ -41,7 +42,7 @@ public enum RiskCalibration {
   }
 
   /** Returns what the record of a new version with {@code weights} states. */
-  public static RiskCalibration fromWeights(FloatTensors weights) {
+  public static RiskCalibration fromWeights(TensorInfo weights) {
     RiskCalibration stated = fromLabel(weights.metadata().getOrDefault(KEY, ""));
     return stated == UNASSESSED && ModelFile.isBuiltIn(weights) ? UNCALIBRATED : stated;
   }

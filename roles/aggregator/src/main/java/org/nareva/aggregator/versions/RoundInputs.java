@@ -12,7 +12,7 @@ import org.nareva.client.Blobs;
 import org.nareva.config.Roster;
 import org.nareva.derivation.ModelDescriptions;
 import org.nareva.derivation.ServerStep;
-import org.nareva.documents.PayloadFormat;
+import org.nareva.documents.PackedAggregate;
 import org.nareva.documents.RoundManifest;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.ModelDescription.Privacy;
@@ -20,11 +20,11 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Version;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
 
 /** What determines a round's version, apart from the previous optimizer state. */
-@SuppressWarnings("ArrayRecordComponent") // Too large to copy, and never compared.
-record RoundInputs(Roster roster, RoundManifest manifest, int[] aggregate) {
+record RoundInputs(Roster roster, RoundManifest manifest, IntSource aggregate) {
   /** By hash. Verifying a roster takes longer than a step of a replay. */
   private static final ResultCache<BlobRef, Roster> OLDER_ROSTERS = new ResultCache<>(2);
 
@@ -36,12 +36,16 @@ record RoundInputs(Roster roster, RoundManifest manifest, int[] aggregate) {
     Path aggregateFile =
         replica.getPayloads().getVerified(Blobs.toId(version.getPackedAggregate()));
     return new RoundInputs(
-        roster, manifest, PayloadFormat.readAggregate(aggregateFile, manifest.getSpec()));
+        roster, manifest, PackedAggregate.open(aggregateFile, manifest.getSpec()));
+  }
+
+  ServerStep createStep() {
+    return ServerStep.create(roster, manifest.getSpec(), aggregate, manifest.getHeaders());
   }
 
   /** Overwrites the values of {@code previousState}. */
   Checkpoint applyStep(FloatTensors previousState) throws IOException {
-    return ServerStep.create(roster, manifest.getSpec(), aggregate, manifest.getHeaders())
+    return createStep()
         .apply(previousState)
         .withDescription(ModelDescriptions.create(roster, Privacy.NOISED));
   }

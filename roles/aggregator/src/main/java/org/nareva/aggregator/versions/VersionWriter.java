@@ -2,7 +2,9 @@ package org.nareva.aggregator.versions;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.signing.RecordValidator;
@@ -18,22 +20,27 @@ import org.nareva.aggregator.v1.Initialize;
 import org.nareva.aggregator.v1.KeySum;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.client.Blobs;
+import org.nareva.config.InitialModel;
 import org.nareva.config.Roster;
-import org.nareva.config.Settings;
 import org.nareva.derivation.ModelDescriptions;
+import org.nareva.derivation.SuppliedModel;
+import org.nareva.derivation.VersionModels;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.Versions;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.ModelDescription;
 import org.nareva.model.ModelDescription.Privacy;
+import org.nareva.model.ModelFile;
 import org.nareva.model.ServerOptimizer;
+import org.nareva.model.hospital.RiskCalibration;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.TaskFailures;
-import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorFile;
 
 /** Writes a version's files, and commits the version once a majority holds or can derive them. */
 public final class VersionWriter {
@@ -44,20 +51,24 @@ public final class VersionWriter {
     this.replica = replica;
   }
 
-  /** Stores the model files of version 0 again, as a record of {@code formatVersion} has them. */
-  Version putInitial(int formatVersion) throws IOException, InterruptedException {
-    Settings settings = replica.getRoster().getSettings();
-    Checkpoint initial =
-        replica
-            .config
-            .readInitialModel()
-            .map(ServerOptimizer::createInitial)
-            .orElseGet(settings::createBuiltInModel);
-    return putModel(formatVersion == 1 ? initial : describeAsPublic(initial)).build();
+  /** Stores the model files of version 0 again, as its record {@code initial} has them. */
+  void restoreInitial(Version initial) throws IOException, InterruptedException {
+    var _ =
+        putInitial(
+            /* isDescribed= */ initial.getFormatVersion() > 1,
+            VersionModels.hasEmptyState(initial));
+  }
+
+  private Version.Builder putInitial(boolean isDescribed, boolean usesDeltas)
+      throws IOException, InterruptedException {
+    Optional<InitialModel> supplied = replica.config.readInitialModel();
+    return supplied.isPresent()
+        ? putSupplied(supplied.get().file(), isDescribed, usesDeltas)
+        : putModel(replica.getRoster().getSettings().createBuiltInModel(), isDescribed);
   }
 
   public void saveInitial() throws IOException, InterruptedException {
-    Version version = putInitial(Versions.FORMAT_VERSION);
+    Version version = putInitial(/* isDescribed= */ true, usesDeltas()).build();
     Initialize.Builder initialize =
         Initialize.newBuilder()
             .setVersion(version.toByteString())
@@ -66,7 +77,11 @@ public final class VersionWriter {
   }
 
   /** Saves the version of the sealed round of {@code state}. Only its key sum is replicated. */
-  public void saveNext(GroupState state, ManifestUnmasking.Outcome outcome, VersionDeriver deriver)
+  public void saveNext(
+      GroupState state,
+      ManifestUnmasking.Outcome outcome,
+      IntSource aggregate,
+      VersionDeriver deriver)
       throws IOException, InterruptedException {
     Round round = state.getRound();
     Roster roster = replica.getRoster();
@@ -76,8 +91,7 @@ public final class VersionWriter {
     RoundSpec spec = replica.getSpec(round.getSpec());
     KeySum keySum = createKeySum(outcome);
     Future<Version> derivation =
-        VersionFiles.THREADS.submit(
-            () -> deriver.deriveVersion(state, keySum, outcome.result().aggregate()));
+        VersionFiles.THREADS.submit(() -> deriver.deriveVersion(state, keySum, aggregate));
     // Followers start to derive on this entry. Without it, they start on the next one.
     var _ =
         replica.group.propose(
@@ -96,7 +110,7 @@ public final class VersionWriter {
     if (spec.hasFailureCoordinate()) {
       save.setFailureCount(
           TrainerFailures.readCount(
-              outcome.result().aggregate(),
+              aggregate.getValue(spec.getCalibration().dimension()),
               version.getSiteCount(),
               spec.getCalibration(),
               roster.getSettings().budget()));
@@ -106,7 +120,7 @@ public final class VersionWriter {
 
   public static KeySum createKeySum(ManifestUnmasking.Outcome outcome) throws IOException {
     ByteString.Output file = ByteString.newOutput();
-    Safetensors.writeInts(file, "key_sum", outcome.result().keySum());
+    Safetensors.writeInts(file, "key_sum", outcome.keySum());
     return KeySum.newBuilder()
         .setFile(file.toByteString())
         .setApprovals(outcome.approvals().toByteString())
@@ -127,13 +141,34 @@ public final class VersionWriter {
   }
 
   /** Stores the weights and the optimizer state of a run that starts from {@code model}. */
-  public Version.Builder putSupplied(FloatTensors model) throws IOException, InterruptedException {
-    Checkpoint initial = ServerOptimizer.createInitial(model);
-    return putModel(ModelDescription.isAttached(model) ? describeAsPublic(initial) : initial);
+  public Version.Builder putSupplied(Path model) throws IOException, InterruptedException {
+    return putSupplied(
+        model, ModelDescription.isAttached(TensorFile.readInfo(model)), usesDeltas());
   }
 
-  private Checkpoint describeAsPublic(Checkpoint initial) {
-    return initial.withDescription(ModelDescriptions.create(replica.getRoster(), Privacy.PUBLIC));
+  private Version.Builder putSupplied(Path file, boolean isDescribed, boolean usesDeltas)
+      throws IOException, InterruptedException {
+    if (!usesDeltas) {
+      return putModel(ServerOptimizer.createInitial(Safetensors.readFloats(file)), isDescribed);
+    }
+    try (TensorFile model = TensorFile.open(file)) {
+      ModelDescription description = isDescribed ? describeAsPublic() : null;
+      BlobId weights =
+          replica.getPayloads().put(output -> ModelFile.writeCanonical(output, model, description));
+      return createVersion()
+          .setWeights(Blobs.toRef(weights))
+          .setOptimizerState(Blobs.toRef(replica.getPayloads().put(SuppliedModel::writeEmptyState)))
+          .setRiskCalibration(
+              RiskCalibration.fromWeights(ServerOptimizer.inheritInfo(model)).getLabel());
+    }
+  }
+
+  private boolean usesDeltas() {
+    return SuppliedModel.usesDeltas(replica.getRoster().getSettings());
+  }
+
+  private ModelDescription describeAsPublic() {
+    return ModelDescriptions.create(replica.getRoster(), Privacy.PUBLIC);
   }
 
   Version.Builder createVersion() {
@@ -143,10 +178,12 @@ public final class VersionWriter {
         .setRoster(Rosters.getActive(replica.getState()).getFile());
   }
 
-  private Version.Builder putModel(Checkpoint checkpoint) throws IOException, InterruptedException {
+  private Version.Builder putModel(Checkpoint checkpoint, boolean isDescribed)
+      throws IOException, InterruptedException {
     Version.Builder version = createVersion();
     var files = new VersionFiles();
-    files.addModel(checkpoint, version);
+    files.addModel(
+        isDescribed ? checkpoint.withDescription(describeAsPublic()) : checkpoint, version);
     for (Future<BlobId> write : files.startWrites(replica.getPayloads())) {
       var _ = TaskFailures.awaitResult(write);
     }

@@ -46,6 +46,9 @@ final class Blob {
   /** A read of a bad sector can take seconds, so it is not repeated for each call. */
   private static final long REREAD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A prefix is written back after each such size, so that little is left for its seal. */
+  private static final long FLUSH_INTERVAL_SIZE = 16 << 20;
+
   private final BlobId id;
   private final Path prefixFile;
   private final Path completeFile;
@@ -66,6 +69,7 @@ final class Blob {
   private boolean startedAsNonRecyclable;
 
   private boolean hasTrailer;
+  private volatile boolean isFlushing;
   private volatile long length;
   private volatile boolean complete;
   private volatile long lastAppendNanos = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
@@ -89,6 +93,9 @@ final class Blob {
 
   /** The complete file's modification time when it last matched its hash. */
   private volatile @Nullable FileTime verifiedTime;
+
+  /** Whether this process computed that hash, and did not rely on a peer's checksum. */
+  private volatile boolean isHashedLocally;
 
   /** Set while the complete file counts as absent, but is kept since its read error may end. */
   private volatile boolean isUnreadable;
@@ -136,6 +143,10 @@ final class Blob {
 
   boolean isVerified() {
     return verifiedTime != null;
+  }
+
+  boolean isHashedLocally() {
+    return isHashedLocally;
   }
 
   /** Throws if the file is unreadable, which must not count as evidence that no copy exists. */
@@ -191,6 +202,10 @@ final class Blob {
       throw e;
     }
     updateParity(newData, end);
+    if (!isFlushing && end / FLUSH_INTERVAL_SIZE > length / FLUSH_INTERVAL_SIZE) {
+      isFlushing = true;
+      Thread.startVirtualThread(this::flushPrefix);
+    }
     origin = verifier.getOrigin();
     length = end;
     lastAppendNanos = System.nanoTime();
@@ -306,7 +321,7 @@ final class Blob {
           return false;
         }
         forceFile(channel);
-        adoptFile(prefixFile, origin);
+        adoptFile(prefixFile, origin, verifier.hasDigest());
         return true;
       } catch (ClosedByInterruptException e) {
         throw e;
@@ -315,6 +330,25 @@ final class Blob {
         writeFailureHandler.accept(e);
         deletePrefix();
         throw e;
+      }
+    }
+  }
+
+  /** Holds the file lock, since the kernel reports a failed write-back to only one fsync. */
+  private void flushPrefix() {
+    synchronized (fileLock) {
+      try (var _ = work.startOperation(id.size());
+          FileChannel channel = FileChannel.open(prefixFile, WRITE)) {
+        try {
+          forceFile(channel);
+        } catch (IOException e) {
+          writeFailureHandler.accept(e);
+          deletePrefix();
+        }
+      } catch (IOException e) {
+        LOGGER.debug("{} was not flushed: {}", prefixFile, e.toString()); // Sealed or deleted.
+      } finally {
+        isFlushing = false;
       }
     }
   }
@@ -330,7 +364,12 @@ final class Blob {
 
   /** Takes over an fsynced file whose hash the caller has computed. */
   void adoptFile(Path file, Origin fileOrigin) throws IOException {
+    adoptFile(file, fileOrigin, /* isHashed= */ true);
+  }
+
+  private void adoptFile(Path file, Origin fileOrigin, boolean isHashed) throws IOException {
     synchronized (fileLock) {
+      isHashedLocally = isHashed;
       try (var _ = work.startOperation(id.size())) {
         FileTime modified = Files.getLastModifiedTime(file);
         DurableFiles.move(file, completeFile);
@@ -368,7 +407,9 @@ final class Blob {
         BasicFileAttributes file = Files.readAttributes(completeFile, BasicFileAttributes.class);
         boolean unchanged =
             file.size() == id.size() && file.lastModifiedTime().equals(verifiedTime);
-        if ((unchanged && !rehash) || BlobId.compute(completeFile).equals(id)) {
+        boolean needsHash = rehash || !unchanged;
+        if (!needsHash || BlobId.compute(completeFile).equals(id)) {
+          isHashedLocally |= needsHash;
           verifiedTime = file.lastModifiedTime();
           if (isUnreadable) {
             markComplete(file.lastModifiedTime(), Origin.UNKNOWN);
@@ -439,7 +480,7 @@ final class Blob {
     return origin.id() == before.id() ? before : Origin.UNKNOWN;
   }
 
-  private FileChannel openForReading() throws IOException {
+  FileChannel openForReading() throws IOException {
     try {
       return FileChannel.open(complete ? completeFile : prefixFile, READ);
     } catch (NoSuchFileException e) {
@@ -495,6 +536,7 @@ final class Blob {
   private synchronized void deleteFiles() throws IOException {
     complete = false;
     isUnreadable = false;
+    isHashedLocally = false;
     verifiedTime = null;
     deletePrefix();
     Files.deleteIfExists(completeFile);

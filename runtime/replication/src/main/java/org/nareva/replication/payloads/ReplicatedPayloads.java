@@ -3,6 +3,7 @@ package org.nareva.replication.payloads;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -119,6 +120,19 @@ public final class ReplicatedPayloads implements Payloads {
     try (BlobStore.Pin pin = store.acquirePin(id)) {
       pin.getBlob().verify(true);
       return getFile(id);
+    }
+  }
+
+  @Override
+  public Path getHashed(BlobId id) throws IOException {
+    checkOpen();
+    try (BlobStore.Pin pin = store.acquirePin(id)) {
+      Path file = getFile(id);
+      // A copy that replaces a corrupt one may have been accepted on a checksum too.
+      while (!pin.getBlob().isHashedLocally()) {
+        file = getVerified(id);
+      }
+      return file;
     }
   }
 
@@ -280,6 +294,11 @@ public final class ReplicatedPayloads implements Payloads {
     @Override
     public void awaitFollowers() throws IOException {
       runWatched(() -> push.awaitStored(offset - MAX_MAJORITY_LAG));
+    }
+
+    @Override
+    public FileChannel openStoredBytes() throws IOException {
+      return blob.openForReading();
     }
 
     @Override
