@@ -1,5 +1,9 @@
 package org.nareva.site;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.nareva.protocol.v1.Assignment;
+
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
@@ -285,12 +289,31 @@ class SiteRoundTest {
   }
 
   @Test
-  void keepsNoPayloadAfterItsReceipt() throws Exception {
-    site.completeRound(1);
-    site.stopSite();
+  void keepsNoPayloadOnceTheNationalTierHasTheSummary() throws Exception {
+ site.completeRound(1);
+ site.publishView(1, Phase.PHASE_ENDED);
 
-    assertThat(site.dataDirectory.resolve("outbox")).isEmptyDirectory();
-  }
+ while (Files.exists(site.getPayloadPath(1))) { Thread.sleep(10); }
+ site.stopSite();
+ assertThat(site.dataDirectory.resolve("outbox")).isEmptyDirectory();
+}
+
+@ParameterizedTest
+@EnumSource(names = {"PHASE_COLLECTING", "PHASE_SEALED"})
+void resendsTheSameBytesToANewAssigneeDespiteItsReceipt(Phase lastPhase) throws Exception {
+  site.completeRound(1);
+  site.publishView(1, lastPhase);
+  region.awaitAcknowledgement();
+  ByteString firstUpload = region.uploads.remove(1L);
+
+  region.publishView(site.federation.createView(1, Phase.PHASE_COLLECTING).toBuilder()
+      .setAssignment(Assignment.newBuilder().setNumber(1).setStandbyId("region-1")).setNeedsPayload(true).build(), site.federation.model);
+  site.awaitEvent(SiteEvent.Delivered.class);
+  site.stopSite();
+
+  assertThat(region.uploads.get(1L)).isEqualTo(firstUpload);
+  assertThat(site.readLedger()).hasSize(1);
+}
 
   @Test
   void declinesOnlyWhileThePolicyFileIsStricterThanAtTheStart() throws Exception {

@@ -41,7 +41,7 @@ class ForwardingTest {
   @BeforeAll
   static void startServers(@TempDir Path directory) throws IOException {
     Settings settings = Settings.create(2048, new Budget(8, 1e-6, 5), 8, Schedule.DEFAULT);
-    plan = FederationFile.createLocal(settings, List.of(8, 8), 3, 3);
+    plan = FederationFile.createLocal(settings, List.of(8, 8, 8, 8), 3, 3);
     federation = Provisioner.create(plan, directory.resolve("nodes"));
     for (String id :
         List.of(
@@ -75,7 +75,8 @@ class ForwardingTest {
     "region-0-site-0, region-0-replica-1, region-0-replica-0, region-0-site-0 at region-0-replica-0",
     "national-2, region-0-replica-1, region-0-replica-0, national-2 at region-0-replica-0",
     "region-1-replica-0, national-1, national-0, region-1-replica-0 at national-0",
-    "operator, national-1, national-0, PERMISSION_DENIED",
+    "region-3-site-0, region-0-replica-1, region-0-replica-0, region-3-site-0 at region-0-replica-0",
+"operator, national-1, national-0, PERMISSION_DENIED",
     "national-2, national-1, national-0, PERMISSION_DENIED",
     "region-1-site-0, region-0-replica-1, region-0-replica-0, PERMISSION_DENIED",
     "region-0-site-0, region-0-replica-1, national-0, INVALID_ARGUMENT",

@@ -36,8 +36,8 @@ class RoundTest {
       assertThat(result.getRefusedChildrenOrThrow("region-1").getReason())
           .isEqualTo(Reason.REGION_TOO_SMALL);
       assertThat(federation.releases.get(2L).keySet()).noneMatch(id -> id.startsWith("region-1"));
-      assertAggregateIsExact(federation, "national-1", 1);
-      assertAggregateIsExact(federation, "region-2-replica-0", 2);
+      assertAggregateIsExact(federation, "national-1", 1, directory);
+      assertAggregateIsExact(federation, "region-2-replica-0", 2, directory);
     }
   }
 
@@ -79,11 +79,11 @@ class RoundTest {
       federation.startNodes("keyholder-0", "keyholder-4");
       federation.resumeTraining();
       assertThat(federation.awaitResult(1).getVersion()).isEqualTo(1);
-      assertAggregateIsExact(federation, "national-0", 1);
+      assertAggregateIsExact(federation, "national-0", 1, directory);
     }
   }
 
-  private void assertAggregateIsExact(InProcessFederation federation, String replicaId, long number)
+  static void assertAggregateIsExact(InProcessFederation federation, String replicaId, long number, Path directory)
       throws Exception {
     try (var reader = Readers.openReader(federation, replicaId)) {
       ModelReader.PublishedVersion published = reader.getVersion(number);
