@@ -19,7 +19,7 @@ import org.nareva.config.Roster;
 import org.nareva.derivation.ServerStep;
 import org.nareva.documents.ManifestApprovals;
 import org.nareva.documents.OperatorApprovals;
-import org.nareva.documents.PayloadFormat;
+import org.nareva.documents.PackedAggregate;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.SiteHeader;
 import org.nareva.documents.VersionSignatures;
@@ -37,6 +37,7 @@ import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.Version;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
@@ -156,7 +157,7 @@ final class TestHistory {
             .setApprovals(putFile("approvals", approvals.build().toByteArray()));
     if (packsAggregates) {
       var packed = new ByteArrayOutputStream();
-      PayloadFormat.writeAggregate(packed, spec, aggregate);
+      PackedAggregate.write(packed, spec, IntSource.wrap(aggregate));
       record.setPackedAggregate(putFile("packed_aggregate", packed.toByteArray()));
     }
     round.editRecord.accept(record);
