@@ -62,7 +62,10 @@ class AuthorizationTest {
         Map.of(
             List.of("region-0-site-0", REGION_ID),
             Sets.union(CHILD_METHODS, Set.of("RequestGrant")),
-            List.of(REGION_ID, REGION_ID),
+ // Region 0 is a standby of region 3, and not of region 1.
+ List.of("region-3-site-0", REGION_ID), Sets.union(CHILD_METHODS, Set.of("RequestGrant")),
+ List.of("region-1-replica-0", REGION_ID), Set.of("GetStatus"),
+ List.of(REGION_ID, REGION_ID),
             Set.of("GetStatus"),
             List.of("operator", REGION_ID),
             READ_METHODS,
@@ -76,8 +79,7 @@ class AuthorizationTest {
             regionMethods,
             List.of("operator", "national-0"),
             operatorMethods);
-    try (var federation = new InProcessFederation(directory, List.of(8, 8), 1, 1)) {
-      federation.startKeyHolders();
+    try (var federation = new InProcessFederation(directory, List.of(8, 8, 8, 8), 1, 1)) { federation.startKeyHolders();
       federation.startNode("national-0");
       federation.startNode(REGION_ID);
       federation.startNode("region-1-replica-0");
@@ -86,9 +88,7 @@ class AuthorizationTest {
         for (String callerId :
             List.of(
                 "region-0-site-0",
-                "region-1-site-0",
-                REGION_ID,
-                "region-1-replica-0",
+                "region-1-site-0", "region-3-site-0", REGION_ID, "region-1-replica-0",
                 "national-0",
                 "keyholder-0",
                 "operator")) {
