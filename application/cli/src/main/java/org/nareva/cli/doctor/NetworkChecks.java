@@ -1,5 +1,8 @@
 package org.nareva.cli.doctor;
 
+import java.util.function.BiFunction;
+
+
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Ints;
 import io.grpc.ManagedChannel;
@@ -71,9 +74,17 @@ final class NetworkChecks {
     }
     roster.getMembers().stream()
         .filter(target -> !target.equals(self) && isDialed(self, target))
-        .forEach(target -> checks.add(() -> checkMember(target)));
-    return checks;
-  }
+        .forEach(target -> checks.add(() -> checkMember(target, Diagnosis::fail)));
+ roster.getMembers().stream().filter(target -> isOtherHost(roster, self, target))
+   .forEach(target -> checks.add(() -> checkMember(target, (subject, cause) -> Diagnosis.warn(subject, "needed only while a standby serves a region: " + cause))));
+ return checks; }
+
+ /** A site dials its region's standbys, and a replica the groups with which it shares a region. */
+ private static boolean isOtherHost(Roster roster, Member caller, Member target) {
+   if (target.group().equals(caller.group())) { return false; }
+   return caller.role() == Role.SITE ? roster.isHost(target, caller.group())
+       : roster.getRegionIds().stream().anyMatch(id -> roster.isHost(caller, id) && roster.isHost(target, id));
+ }
 
   private static boolean isDialed(Member caller, Member target) {
     boolean isOwnRegion = target.role() == Role.REGION && target.group().equals(caller.group());
@@ -107,7 +118,7 @@ final class NetworkChecks {
             subject, "no connection; start that replica, or open the port in the firewall");
   }
 
-  private Diagnosis checkMember(Member target) {
+  private Diagnosis checkMember(Member target, BiFunction<String, String, Diagnosis> createFailure) {
     String subject = target.id() + " at " + config.getApiDialAddress(target);
     long ownVersion = config.getRoster().getVersion();
     ManagedChannel channel = Channels.open(config, target);
@@ -128,9 +139,7 @@ final class NetworkChecks {
               + (hasHigherRoster ? "; it has a newer roster, which a running node fetches" : ""));
     } catch (StatusRuntimeException e) {
       Instant now = Instant.now();
-      return Diagnosis.fail(
-          subject,
-          Tls.findExpiredCertificate(config, target, now)
+      return createFailure.apply( subject, Tls.findExpiredCertificate(config, target, now)
               .map(expiry -> expiry.describeState(now))
               .orElseGet(() -> explainFailure(e)));
     } finally {

@@ -128,7 +128,7 @@ final class AssignmentTransitions {
     }
   }
 
-  /** Regional tier: only the assignee seals, and only with every required payload. */
+  /** Regional tier: only the assignee seals or refuses for too few sites, and only with every required payload. */
   static void requireSealable(Round round) {
     if (round.getIsReplaced() || !Assignments.getMissingIds(round).isEmpty()) {
       throw new RefusedException(Reason.ROUND_NOT_READY, "the group is replaced, or lacks the payload of a receipt");

@@ -259,7 +259,8 @@ public final class GroupTransitions {
       // An acceptance that was in flight when the leader decided has been committed first.
       throw new RefusedException(Reason.ROUND_NOT_READY, "8 sites hold receipts");
     }
-    GroupState ended = endRound(state, 0, refusal);
+    if (refusal.getReason() == Reason.REGION_TOO_SMALL) { AssignmentTransitions.requireSealable(state.getRound()); }
+GroupState ended = endRound(state, 0, refusal);
     return tier == Tier.NATIONAL ? FaultSearchTransitions.recordOutcome(ended) : ended;
   }
 

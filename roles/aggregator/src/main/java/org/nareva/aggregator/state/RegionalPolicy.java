@@ -244,7 +244,7 @@ private static Action decideOwnOpening(Round previous, Inputs inputs) { RoundVie
     Set<String> missingIds = Assignments.getMissingIds(round);
  int awaitedCount = countUndecided(round, Sets.difference(Sets.union(selectOmissibleIds(round, inputs), unwillingIds), missingIds));
     int possibleCount = Rounds.countAcceptedSites(round) + awaitedCount;
-    if (possibleCount < Roster.MIN_REGION_SITES) {
+    if (possibleCount < Roster.MIN_REGION_SITES && missingIds.isEmpty()) {
       return Optional.of(
           Commands.createRefusal(
               number,

@@ -104,6 +104,13 @@ class AssignmentTransitionsTest {
   }
 
   @Test
+ void assigneeDoesNotRefuseWithoutTheRequiredPayloads() {
+   region.apply(createReassignment(Assignment.newBuilder().setNumber(2).addRequiredSiteIds("c9")));
+
+   region.assertRefused(Commands.createRefusal(1, Reason.REGION_TOO_SMALL, "").toBuilder().setAssignmentNumber(2), Reason.ROUND_NOT_READY);
+ }
+
+ @Test
   void groupThatGetsTheRegionBackSumsExactlyTheFinalList() {
     IntStream.range(0, 9).forEach(index -> region.deliver(index, 1));
     region.apply(Commands.createSeal(1).toBuilder());
