@@ -82,8 +82,8 @@ class AuthorizationTest {
     try (var federation = new InProcessFederation(directory, List.of(8, 8, 8, 8), 1, 1)) { federation.startKeyHolders();
       federation.startNode("national-0");
       federation.startNode(REGION_ID);
-      federation.startNode("region-1-replica-0");
-      federation.control(ControlRequest.newBuilder().setSetPaused(true));
+      for (int index = 1; index < 4; index++) { federation.startNode("region-" + index + "-replica-0"); }
+ federation.control(ControlRequest.newBuilder().setSetPaused(true));
       for (String serverId : List.of(REGION_ID, "national-0")) {
         for (String callerId :
             List.of(
