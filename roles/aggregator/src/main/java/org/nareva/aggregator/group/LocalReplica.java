@@ -130,7 +130,10 @@ public LocalReplica createAdoptedView(String regionId) { return new LocalReplica
 /** Returns the region whose sites this instance serves, or the id of the national group. */
 public String getRegionId() { return isAdopted() ? adoptedRegionId : config.getSelf().group(); }
 
-public boolean isAdopted() { return !adoptedRegionId.isEmpty(); }
+/** Returns the path of a temporary file, of which each hosted region has its own. */
+ public Path getWorkFile(String name) { return config.getDataDirectory().resolve(isAdopted() ? adoptedRegionId + "." + name : name); }
+
+ public boolean isAdopted() { return !adoptedRegionId.isEmpty(); }
 
 /** Returns the group's state for any region that it may serve. */
 public GroupState getRegionState(String regionId) {

@@ -65,7 +65,7 @@ public final class RunningSum {
 
   public RunningSum(LocalReplica replica) {
     this.replica = replica;
-    path = replica.config.getDataDirectory().resolve(FILE_NAME);
+    path = replica.getWorkFile(FILE_NAME);
   }
 
   /** Adds payloads as they are accepted, until interrupted. */

@@ -50,7 +50,7 @@ public final class SummarySender {
     Round round = replica.getRound();
     Rounds.requireSealed(round, number);
  long assignmentNumber = round.getAssignment().getNumber();
-    Path file = replica.config.getDataDirectory().resolve(replica.isAdopted() ? replica.getRegionId() + "." + FILE_NAME : FILE_NAME);
+    Path file = replica.getWorkFile(FILE_NAME);
     BlobId summary;
     try {
       summary = writeSummary(round, file);
