@@ -83,9 +83,18 @@ public final class EventLogs {
               "round {}: {} reports unopenable shares of {}", e.round(), e.holderId(), e.siteIds());
       case AggregatorEvent.OpeningsDelayed e ->
           log.error("the next round is delayed: {}", e.cause());
-      case AggregatorEvent.RegionMoved e -> log.warn("round {}: region {} is now served by group {}", e.round(), e.regionId(), e.groupId());
- case AggregatorEvent.Adopted e -> JsonLogger.runWithEvent(e.event(), () -> logEvent(LoggerFactory.getLogger(log.getName() + "/" + e.regionId()), e.event()));
- case AggregatorEvent.Paused e -> log.warn("training paused: {}", toSingleLine(e.cause()));
+      case AggregatorEvent.RegionMoved e ->
+          log.warn(
+              "round {}: region {} is now served by group {}",
+              e.round(),
+              e.regionId(),
+              e.groupId());
+      case AggregatorEvent.Adopted e ->
+          JsonLogger.runWithEvent(
+              e.event(),
+              () ->
+                  logEvent(LoggerFactory.getLogger(log.getName() + "/" + e.regionId()), e.event()));
+      case AggregatorEvent.Paused e -> log.warn("training paused: {}", toSingleLine(e.cause()));
       case AggregatorEvent.StepFailed e -> {
         log.warn("{} failed and will be retried: {}", e.step(), formatCause(e.cause()));
         log.debug("stack trace", e.cause());

@@ -1,14 +1,12 @@
 package org.nareva.config;
 
-import java.util.Map;
-import java.util.HashMap;
-
-
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +24,16 @@ public record FederationFile(
     Settings settings,
     List<NodePlan> nodes,
     @Nullable InitialModel initialModel,
-    @Nullable TrainerConfig trainer, Map<String, List<String>> standbys) {
- public FederationFile(String name, Settings settings, List<NodePlan> nodes, @Nullable InitialModel initialModel, @Nullable TrainerConfig trainer) { this(name, settings, nodes, initialModel, trainer, Map.of()); }
+    @Nullable TrainerConfig trainer,
+    Map<String, List<String>> standbys) {
+  public FederationFile(
+      String name,
+      Settings settings,
+      List<NodePlan> nodes,
+      @Nullable InitialModel initialModel,
+      @Nullable TrainerConfig trainer) {
+    this(name, settings, nodes, initialModel, trainer, Map.of());
+  }
 
   public FederationFile(String name, Settings settings, List<NodePlan> nodes) {
     this(name, settings, nodes, null, null);
@@ -89,12 +95,15 @@ public record FederationFile(
 
   public FederationFile mapNodes(UnaryOperator<NodePlan> mapper) {
     return new FederationFile(
-        name, settings, nodes.stream().map(mapper).toList(), initialModel, trainer, standbys); }
+        name, settings, nodes.stream().map(mapper).toList(), initialModel, trainer, standbys);
+  }
 
   /** Returns this federation with no standby for any region. */
   public FederationFile withoutStandbys() {
     Map<String, List<String>> empty = new HashMap<>();
-    nodes.stream().filter(node -> node.role() == Role.REGION).forEach(node -> empty.put(node.group(), List.of()));
+    nodes.stream()
+        .filter(node -> node.role() == Role.REGION)
+        .forEach(node -> empty.put(node.group(), List.of()));
     return new FederationFile(name, settings, nodes, initialModel, trainer, empty);
   }
 

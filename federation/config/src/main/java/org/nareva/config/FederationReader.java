@@ -1,12 +1,10 @@
 package org.nareva.config;
 
-import java.util.Map;
-import java.util.HashMap;
-
-
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -28,7 +26,7 @@ final class FederationReader {
   private final Set<Address> usedAddresses = new HashSet<>();
   private int nextPort;
   private int siteCount;
- private final Map<String, List<String>> standbys = new HashMap<>();
+  private final Map<String, List<String>> standbys = new HashMap<>();
 
   private FederationReader(TomlTable root) {
     nextPort = root.get("base_port", value -> value.asInt(1, 65_535), DEFAULT_BASE_PORT);
@@ -57,7 +55,8 @@ final class FederationReader {
     TrainerConfig trainer = TrainerConfig.find(root).orElse(null);
     // A misspelled table leaves defaults in place, which must not be blamed for a missing modulus.
     root.rejectUnknownKeys();
-    return new FederationFile(terms.name(), terms.settings(), nodes, terms.initialModel(), trainer, reader.standbys);
+    return new FederationFile(
+        terms.name(), terms.settings(), nodes, terms.initialModel(), trainer, reader.standbys);
   }
 
   /** Reads a federation file whose members come from signing requests, and ignores its nodes. */
@@ -78,8 +77,11 @@ final class FederationReader {
     String id = table.get("id").convert(Member::requireId);
     ConfigException.require(
         !id.equalsIgnoreCase(Roster.NATIONAL_GROUP), "region id \"%s\" is reserved", id);
-    table.find("standbys").ifPresent(list -> standbys.put(id, list.asArray().stream().map(TomlValue::asString).toList()));
-List<NodePlan> nodes = new ArrayList<>(readReplicas(table, id));
+    table
+        .find("standbys")
+        .ifPresent(
+            list -> standbys.put(id, list.asArray().stream().map(TomlValue::asString).toList()));
+    List<NodePlan> nodes = new ArrayList<>(readReplicas(table, id));
     nodes.addAll(
         readNodes(
             table.get("sites"),

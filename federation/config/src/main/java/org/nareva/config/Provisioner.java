@@ -1,8 +1,5 @@
 package org.nareva.config;
 
-import org.nareva.protocol.v1.RosterDocument;
-
-
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.nareva.protocol.v1.RosterDocument;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Creates the root key, the signed roster, and each node's keys and configuration. */
@@ -41,8 +39,14 @@ public final class Provisioner {
               .toList();
       Settings settings = federation.settings();
       RosterDocument.Builder additions = RosterDocument.newBuilder();
- federation.standbys().forEach((id, standbyIds) -> additions.putStandbys(id, Standbys.createList(id, standbyIds, members)));
- Roster roster = rootKey.signRoster(federation.name(), FIRST_ROSTER_VERSION, settings, members, additions.build());
+      federation
+          .standbys()
+          .forEach(
+              (id, standbyIds) ->
+                  additions.putStandbys(id, Standbys.createList(id, standbyIds, members)));
+      Roster roster =
+          rootKey.signRoster(
+              federation.name(), FIRST_ROSTER_VERSION, settings, members, additions.build());
       // Whoever runs init holds every site's files, and chose their trainer.
       boolean trustsTrainer =
           settings.unit() == PrivacyUnit.PATIENT && settings.optimizer() == Optimizer.AVERAGING;

@@ -1,8 +1,5 @@
 package org.nareva.config;
 
-import org.nareva.protocol.v1.StandbyList;
-
-
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import com.google.protobuf.ByteString;
@@ -23,6 +20,7 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Revocation;
 import org.nareva.protocol.v1.RosterDocument;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.StandbyList;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -119,8 +117,8 @@ public final class Roster {
         indexByGroup(members.stream().filter(member -> member.role().isAggregator()).toList());
     regionIds = replicasByGroup.keySet().stream().filter(id -> !id.equals(NATIONAL_GROUP)).toList();
     declaredStandbys = document.getStandbysMap();
- hostIdsByRegion = Standbys.indexHosts(regionIds, declaredStandbys);
- totalWeight = sites.stream().map(Member::weight).reduce(0.0, Double::sum);
+    hostIdsByRegion = Standbys.indexHosts(regionIds, declaredStandbys);
+    totalWeight = sites.stream().map(Member::weight).reduce(0.0, Double::sum);
     validate();
   }
 
@@ -193,7 +191,8 @@ public final class Roster {
             .addAncestorHashes(hash)
             .setHighestEarlierCap(getHighestCap())
             .setHighestEarlierAllowance(getHighestAllowance())
-            .putAllSiteOrganizations(siteOrganizations).putAllStandbys(declaredStandbys)
+            .putAllSiteOrganizations(siteOrganizations)
+            .putAllStandbys(declaredStandbys)
             .addAllRootKeyRotations(rootKeys.documents())
             .addAllRootKeyRotations(rotation.stream().toList())
             .addAllRevocations(revocations)

@@ -51,12 +51,13 @@ public record Schedule(
   public static final Duration LEASE_HEARTBEAT_INTERVAL = Duration.ofMillis(250);
 
   /**
- * A site asks its region's other hosts after this long without its leader, or without that leader's
- * contact with the national tier. It outlasts an election, and is shorter than the wait for a move.
- */
- public static final Duration SEARCH_DELAY = Duration.ofMillis(4500);
+   * A site asks its region's other hosts after this long without its leader, or without that
+   * leader's contact with the national tier. It outlasts an election, and is shorter than the wait
+   * for a move.
+   */
+  public static final Duration SEARCH_DELAY = Duration.ofMillis(4500);
 
- /** After this many wasted rounds in a row, a site or a region must pass a trial upload. */
+  /** After this many wasted rounds in a row, a site or a region must pass a trial upload. */
   public static final int MAX_WASTED_RELEASES = 2;
 
   /** One heartbeat interval, an outage of 2 s, and 1 s to reconnect. */

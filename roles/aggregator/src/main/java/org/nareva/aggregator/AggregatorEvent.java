@@ -64,12 +64,13 @@ public sealed interface AggregatorEvent {
   record OpeningsDelayed(String cause) implements AggregatorEvent {}
 
   /** The national tier assigned a region to the group {@code groupId}, which may be its own. */
- record RegionMoved(long round, String regionId, String groupId, long assignmentNumber) implements AggregatorEvent {}
+  record RegionMoved(long round, String regionId, String groupId, long assignmentNumber)
+      implements AggregatorEvent {}
 
- /** An event of a region that this group serves as a standby. */
- record Adopted(String regionId, AggregatorEvent event) implements AggregatorEvent {}
+  /** An event of a region that this group serves as a standby. */
+  record Adopted(String regionId, AggregatorEvent event) implements AggregatorEvent {}
 
- /** A step failed and will be retried. */
+  /** A step failed and will be retried. */
   record StepFailed(String step, Throwable cause) implements AggregatorEvent {}
 
   /** An operator's version was saved after {@code round}. */

@@ -1,9 +1,5 @@
 package org.nareva.aggregator;
 
-import org.nareva.aggregator.rounds.Aggregation;
-import org.nareva.aggregator.rounds.AdoptedRegions;
-
-
 import io.grpc.BindableService;
 import io.grpc.ServerInterceptor;
 import java.io.IOException;
@@ -23,12 +19,13 @@ import org.nareva.aggregator.http.BatchedVersions;
 import org.nareva.aggregator.http.Dashboard;
 import org.nareva.aggregator.http.ReadApi;
 import org.nareva.aggregator.http.ReplicaDashboardSource;
+import org.nareva.aggregator.rounds.AdoptedRegions;
+import org.nareva.aggregator.rounds.Aggregation;
 import org.nareva.aggregator.rounds.ChildMonitor;
 import org.nareva.aggregator.rounds.LeaderLoop;
 import org.nareva.aggregator.rounds.NationalRole;
 import org.nareva.aggregator.rounds.RegionalRole;
 import org.nareva.aggregator.rounds.RoundAgeRecorder;
-import org.nareva.aggregator.rounds.Subscriptions;
 import org.nareva.aggregator.rounds.TierRole;
 import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
@@ -37,7 +34,6 @@ import org.nareva.aggregator.serving.FileSource;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.transfers.Downloads;
 import org.nareva.aggregator.transfers.RunningSum;
-import org.nareva.aggregator.transfers.TransferHandlers;
 import org.nareva.aggregator.transfers.UploadChunkMarshaller;
 import org.nareva.aggregator.versions.VersionHandlers;
 import org.nareva.config.NodeConfig;
@@ -129,16 +125,16 @@ public final class AggregatorNode implements AutoCloseable {
     BatchedVersions versions = new BatchedVersions(role.getVersionSource());
     closers.push(versions::close);
     var marshaller = new UploadChunkMarshaller();
- var downloads = new Downloads(replica, files);
- var aggregation = new Aggregation(replica, role, sum, children);
- var adopted = new AdoptedRegions(replica, role, marshaller, downloads);
- Authorizer authorizer = aggregation.authorizer;
- MethodBinder binder = aggregation.bindMethods(marshaller, downloads);
+    var downloads = new Downloads(replica, files);
+    var aggregation = new Aggregation(replica, role, sum, children);
+    var adopted = new AdoptedRegions(replica, role, marshaller, downloads);
+    Authorizer authorizer = aggregation.authorizer;
+    MethodBinder binder = aggregation.bindMethods(marshaller, downloads);
     new VersionHandlers(authorizer, versions).bindMethods(binder);
     new OperatorHandlers(replica, authorizer, rosters).bindMethods(binder);
     var statusHandlers = new StatusHandlers(replica, role, children, adopted, health);
     statusHandlers.bindMethods(binder, authorizer);
- binder.routeCalls(adopted::findBinder);
+    binder.routeCalls(adopted::findBinder);
     List<ServerInterceptor> interceptors = new ArrayList<>(options.interceptors());
     interceptors.addFirst(marshaller);
     List<BindableService> services = new ArrayList<>(role.getServices());

@@ -19,13 +19,21 @@ public record RoundProgress(
     Readiness readiness,
     boolean mayTrain,
     boolean checksModelFirst,
-    @Nullable BlobRef model, boolean isDelivered) {
-  public RoundProgress(long round, RecordsState records, Readiness readiness, boolean mayTrain, boolean checksModelFirst, @Nullable BlobRef model) {
+    @Nullable BlobRef model,
+    boolean isDelivered) {
+  public RoundProgress(
+      long round,
+      RecordsState records,
+      Readiness readiness,
+      boolean mayTrain,
+      boolean checksModelFirst,
+      @Nullable BlobRef model) {
     this(round, records, readiness, mayTrain, checksModelFirst, model, /* isDelivered= */ false);
   }
 
   public RoundProgress withDelivery() {
-    return new RoundProgress(round, records, readiness, mayTrain, checksModelFirst, model, /* isDelivered= */ true);
+    return new RoundProgress(
+        round, records, readiness, mayTrain, checksModelFirst, model, /* isDelivered= */ true);
   }
 
   public static RoundProgress start(long round) {
@@ -39,7 +47,8 @@ public record RoundProgress(
   }
 
   RoundProgress withCondition(RecordsState state, Readiness newReadiness) {
-    return new RoundProgress(round, state, newReadiness, mayTrain, checksModelFirst, model, isDelivered);
+    return new RoundProgress(
+        round, state, newReadiness, mayTrain, checksModelFirst, model, isDelivered);
   }
 
   public RoundProgress withModel(BlobRef downloadedModel) {

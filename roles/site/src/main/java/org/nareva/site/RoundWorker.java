@@ -27,7 +27,6 @@ import org.nareva.site.ledger.ReleaseTerms;
 import org.nareva.site.ledger.TrainingOutcome;
 import org.nareva.site.records.RecordsState;
 import org.nareva.site.release.DamagedReleaseException;
-import org.nareva.site.release.Outbox;
 import org.nareva.site.release.ReleaseSchedule;
 import org.nareva.site.storage.PlatformTask;
 import org.nareva.site.training.Training;
@@ -52,8 +51,8 @@ final class RoundWorker implements Runnable {
   private BlobRef modelFile = BlobRef.getDefaultInstance();
   private boolean payloadVerified;
   private boolean outcomeReported;
- private boolean hasDeclined;
- private boolean isOpeningReported;
+  private boolean hasDeclined;
+  private boolean isOpeningReported;
   private volatile boolean delivering;
 
   /** {@code firstRound} is the first round that this process saw. */
@@ -73,49 +72,61 @@ final class RoundWorker implements Runnable {
     return delivering;
   }
 
-  /** Starts again under each new assignment, unless the site has declined or the round has closed. */
- @Override
- public void run() {
-   try {
-     boolean isMoved = true;
-     while (isMoved) {
-       long assignment = site.subscription().getView().getAssignment().getNumber();
-       runAssignment();
-       isMoved = !hasDeclined && !SiteStateMachine.isClosed(round,
-           site.subscription().awaitView(view -> SiteStateMachine.isClosed(round, view) || view.getAssignment().getNumber() != assignment));
-       progress = isMoved ? site.createProgress(round) : progress;
- }
- } catch (InterruptedException _) {
-     // The round has closed or the node is stopping. This thread ends in either case.
-   }
-   reportEnd();
- }
+  /**
+   * Starts again under each new assignment, unless the site has declined or the round has closed.
+   */
+  @Override
+  public void run() {
+    try {
+      boolean isMoved = true;
+      while (isMoved) {
+        long assignment = site.subscription().getView().getAssignment().getNumber();
+        runAssignment();
+        isMoved =
+            !hasDeclined
+                && !SiteStateMachine.isClosed(
+                    round,
+                    site.subscription()
+                        .awaitView(
+                            view ->
+                                SiteStateMachine.isClosed(round, view)
+                                    || view.getAssignment().getNumber() != assignment));
+        progress = isMoved ? site.createProgress(round) : progress;
+      }
+    } catch (InterruptedException _) {
+      // The round has closed or the node is stopping. This thread ends in either case.
+    }
+    reportEnd();
+  }
 
- private void runAssignment() throws InterruptedException { try { performActions();
-      } catch (RefusedException refusal) {
-        declineRound(refusal.getRefusal());
-      } catch (DamagedReleaseException damage) {
-        declineRound(
-            RefusedException.createRefusal(
-                Reason.INTEGRITY_FAILURE, "the payload failed the site's own check"));
-        emitEvent(new SiteEvent.ReleaseDamaged(round, damage));
-      } catch (IOException failure) {
-        handleFailure(
-            failure,
-            Reason.STORAGE_FAILURE,
-            "the site cannot use its data directory, or start its trainer");
-      } catch (RuntimeException failure) {
-        handleFailure(failure, Reason.REASON_UNSPECIFIED, "the site had an internal error"); }
- recordNotes();
- }
+  private void runAssignment() throws InterruptedException {
+    try {
+      performActions();
+    } catch (RefusedException refusal) {
+      declineRound(refusal.getRefusal());
+    } catch (DamagedReleaseException damage) {
+      declineRound(
+          RefusedException.createRefusal(
+              Reason.INTEGRITY_FAILURE, "the payload failed the site's own check"));
+      emitEvent(new SiteEvent.ReleaseDamaged(round, damage));
+    } catch (IOException failure) {
+      handleFailure(
+          failure,
+          Reason.STORAGE_FAILURE,
+          "the site cannot use its data directory, or start its trainer");
+    } catch (RuntimeException failure) {
+      handleFailure(failure, Reason.REASON_UNSPECIFIED, "the site had an internal error");
+    }
+    recordNotes();
+  }
 
- private void recordNotes() {
-   notes.forEach(this::recordNote);
-   notes.clear();
- }
+  private void recordNotes() {
+    notes.forEach(this::recordNote);
+    notes.clear();
+  }
 
- private void reportEnd() {
- recordNotes();
+  private void reportEnd() {
+    recordNotes();
     RoundView view = site.subscription().getView();
     if (!outcomeReported && SiteStateMachine.isClosed(round, view)) {
       reportRefusal(
@@ -131,7 +142,10 @@ final class RoundWorker implements Runnable {
       outcomeReported = true;
       return;
     }
-    if (!isOpeningReported) { isOpeningReported = true; emitEvent(new SiteEvent.RoundOpened(round)); }
+    if (!isOpeningReported) {
+      isOpeningReported = true;
+      emitEvent(new SiteEvent.RoundOpened(round));
+    }
     if (site.storageMonitor().hasFailed()) {
       site.storageMonitor().probeStorage(); // A repaired site joins this round.
     }
@@ -332,20 +346,17 @@ final class RoundWorker implements Runnable {
     }
     outcomeReported = true;
     progress = progress.withDelivery();
- recordDelivery(entry, receipt, site.ledger(), site.listener());
+    recordDelivery(entry, receipt, site.ledger(), site.listener());
   }
 
   static void recordDelivery(
-      LedgerEntry entry,
-      Receipt receipt,
-      Ledger ledger, Consumer<SiteEvent> listener)
+      LedgerEntry entry, Receipt receipt, Ledger ledger, Consumer<SiteEvent> listener)
       throws IOException {
     try {
       // First the event: after a crash between the two, it is repeated instead of lost.
       listener.accept(new SiteEvent.Delivered(receipt));
     } finally {
-      PlatformTask.run(
-          () -> ledger.recordReceipt(entry, receipt));
+      PlatformTask.run(() -> ledger.recordReceipt(entry, receipt));
     }
   }
 
@@ -377,7 +388,7 @@ final class RoundWorker implements Runnable {
       startRetrial();
     }
     hasDeclined = true;
-emitEvent(new SiteEvent.Declined(round, refusal));
+    emitEvent(new SiteEvent.Declined(round, refusal));
     site.subscription().updateReport(report -> report.setFinishedRound(round).setRefusal(refusal));
   }
 

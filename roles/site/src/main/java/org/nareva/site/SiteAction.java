@@ -30,8 +30,9 @@ public sealed interface SiteAction {
   record Draw(RoundSpec spec, BlobRef model, long totalSpent) implements SiteAction {}
 
   /**
-   * Offer the recorded release, again if a new assignee needs it, and commit the receipt. Without its payload, this
-   * succeeds only if the region has already accepted it; otherwise the site declines.
+   * Offer the recorded release, again if a new assignee needs it, and commit the receipt. Without
+   * its payload, this succeeds only if the region has already accepted it; otherwise the site
+   * declines.
    */
   record Deliver(LedgerEntry entry) implements SiteAction {}
 

@@ -1,8 +1,5 @@
 package org.nareva.site;
 
-import java.util.function.Predicate;
-
-
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.nareva.client.RoundSubscription;
 import org.nareva.client.Upstream;
 import org.nareva.config.ConfigException;
@@ -259,14 +257,19 @@ public final class SiteNode implements AutoCloseable {
 
   private void superviseRounds() {
     RoundView closed = RoundView.getDefaultInstance();
- long firstRound = Long.MAX_VALUE; try { while (true) { reconcileBetweenRounds(closed.getRound()); awaitViewAfter(closed);
- RoundView view = site.subscription().getView();
+    long firstRound = Long.MAX_VALUE;
+    try {
+      while (true) {
+        reconcileBetweenRounds(closed.getRound());
+        awaitViewAfter(closed);
+        RoundView view = site.subscription().getView();
         firstRound = Math.min(firstRound, view.getRound());
         if (!SiteStateMachine.isClosed(view.getRound(), view)) {
           deletePayloads(view.getRound() - 1);
-          view = runRound(view.getRound(), firstRound); }
- closed = view;
- deletePayloads(SiteStateMachine.getLastSettledRound(closed));
+          view = runRound(view.getRound(), firstRound);
+        }
+        closed = view;
+        deletePayloads(SiteStateMachine.getLastSettledRound(closed));
       }
     } catch (InterruptedException _) {
       LOGGER.debug("{} stopped", siteId);
@@ -275,9 +278,10 @@ public final class SiteNode implements AutoCloseable {
 
   /** Keeps the check-in current meanwhile, since the records or the roster can change. */
   private void awaitViewAfter(RoundView closed) throws InterruptedException {
- long closedRound = closed.getRound();
- Predicate<RoundView> isLater = view -> view.getRound() > 0 && RoundSubscription.isLater(view, closed);
- do {
+    long closedRound = closed.getRound();
+    Predicate<RoundView> isLater =
+        view -> view.getRound() > 0 && RoundSubscription.isLater(view, closed);
+    do {
       try {
         SpendRecovery.reconcileLedger(site, closedRound);
         site.trialUpload().startIfPending(site);
@@ -286,23 +290,31 @@ public final class SiteNode implements AutoCloseable {
         // The next round's worker reports the failure.
         SiteContext.withdrawCheckIn(site.subscription());
       }
-    } while (!isLater.test(site.subscription().awaitView(isLater, Schedule.IDLE_HEARTBEAT_INTERVAL)));
+    } while (!isLater.test(
+        site.subscription().awaitView(isLater, Schedule.IDLE_HEARTBEAT_INTERVAL)));
   }
 
-  /** Returns a view of {@code round} that shows it closed, once its worker has ended. */ private RoundView runRound(long round, long firstRound) throws InterruptedException {
+  /** Returns a view of {@code round} that shows it closed, once its worker has ended. */
+  private RoundView runRound(long round, long firstRound) throws InterruptedException {
     var worker = new RoundWorker(site, round, firstRound);
     Thread thread = Thread.ofVirtual().name(siteId + "-round-" + round).start(worker);
     try {
-      RoundView closed = site.subscription().awaitView(view -> SiteStateMachine.isClosed(round, view));
+      RoundView closed =
+          site.subscription().awaitView(view -> SiteStateMachine.isClosed(round, view));
       // A receipt waits for the national log, and so does the end of a sealed regional round.
       for (int count = 0; count < MAX_RECEIPT_GRACE_COUNT && worker.isDelivering(); count++) {
         RoundView view = site.subscription().getView();
         if (thread.join(RECEIPT_GRACE)
             || view.getRound() > round
             || view.getPhase() != Phase.PHASE_SEALED) {
-          break; } }
- return closed.getRound() == round ? closed : RoundView.newBuilder().setRound(round).setPhase(Phase.PHASE_ENDED).build();
- } finally { stopThread(thread);
+          break;
+        }
+      }
+      return closed.getRound() == round
+          ? closed
+          : RoundView.newBuilder().setRound(round).setPhase(Phase.PHASE_ENDED).build();
+    } finally {
+      stopThread(thread);
     }
   }
 

@@ -1,11 +1,9 @@
 package org.nareva.site;
 
-import java.util.EnumSet;
-import java.util.Set;
-
-
 import com.google.protobuf.ByteString;
+import java.util.EnumSet;
 import java.util.Locale;
+import java.util.Set;
 import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.config.SitePolicy;
@@ -56,9 +54,10 @@ public final class SiteStateMachine {
           "the last 2 paid releases got no receipt, and no trial upload has passed since");
 
   /** The refusals that a regional group decides by itself. */
- private static final Set<Reason> VOIDABLE_REASONS = EnumSet.of(Reason.REGION_TOO_SMALL, Reason.PAYLOAD_LOST);
+  private static final Set<Reason> VOIDABLE_REASONS =
+      EnumSet.of(Reason.REGION_TOO_SMALL, Reason.PAYLOAD_LOST);
 
-private final String siteId;
+  private final String siteId;
   private final Roster roster;
   private final int minSites;
   private final Budget budget;
@@ -84,15 +83,20 @@ private final String siteId;
   }
 
   /**
- * Returns the last round whose payload no group can need any more. A region's own seal or refusal
- * is void if the national tier moves the region.
- */
- public static long getLastSettledRound(RoundView view) {
-   boolean mayBeVoid = view.getPhase() != Phase.PHASE_ENDED || VOIDABLE_REASONS.contains(view.getRefusal().getReason());
-   return view.getRound() - (mayBeVoid ? 1 : 0);
- }
+   * Returns the last round whose payload no group can need any more. A region's own seal or refusal
+   * is void if the national tier moves the region.
+   */
+  public static long getLastSettledRound(RoundView view) {
+    boolean mayBeVoid =
+        view.getPhase() != Phase.PHASE_ENDED
+            || VOIDABLE_REASONS.contains(view.getRefusal().getReason());
+    return view.getRound() - (mayBeVoid ? 1 : 0);
+  }
 
- /** Returns whether {@code view} shows that {@code round} accepts no release, unless its region moves. */
+  /**
+   * Returns whether {@code view} shows that {@code round} accepts no release, unless its region
+   * moves.
+   */
   public static boolean isClosed(long round, RoundView view) {
     return view.getRound() > round
         || (view.getRound() == round
@@ -154,7 +158,8 @@ private final String siteId;
         && lastEntry.origin() != LedgerEntry.Origin.ASSUMED
         && ledger.getLastRound() == progress.round()) {
       boolean isResendDue = view.getNeedsPayload() && !progress.isDelivered();
- return lastEntry.receipt() == null || isResendDue ? new SiteAction.Deliver(lastEntry)
+      return lastEntry.receipt() == null || isResendDue
+          ? new SiteAction.Deliver(lastEntry)
           : new SiteAction.Finish();
     }
     try {

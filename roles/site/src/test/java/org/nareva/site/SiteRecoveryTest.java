@@ -244,7 +244,7 @@ class SiteRecoveryTest {
     assertThat(entry.signedHeader()).isEqualTo(region.reservations.get(1L));
     assertThat(entry.receipt().getPayload()).isEqualTo(entry.getHeader().getPayload());
     assertThat(region.uploadedByteCount).isEqualTo(entry.getHeader().getPayload().getSize());
- 
+
     assertLastTotalIsCostTimes(1);
   }
 

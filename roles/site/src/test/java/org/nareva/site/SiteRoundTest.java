@@ -1,9 +1,5 @@
 package org.nareva.site;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.nareva.protocol.v1.Assignment;
-
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
@@ -28,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -39,6 +36,7 @@ import org.nareva.documents.ShareSealing;
 import org.nareva.documents.SiteHeader;
 import org.nareva.masking.Shamir;
 import org.nareva.model.Trainer;
+import org.nareva.protocol.v1.Assignment;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Phase;
@@ -290,30 +288,36 @@ class SiteRoundTest {
 
   @Test
   void keepsNoPayloadOnceTheNationalTierHasTheSummary() throws Exception {
- site.completeRound(1);
- site.publishView(1, Phase.PHASE_ENDED);
+    site.completeRound(1);
+    site.publishView(1, Phase.PHASE_ENDED);
 
- while (Files.exists(site.getPayloadPath(1))) { Thread.sleep(10); }
- site.stopSite();
- assertThat(site.dataDirectory.resolve("outbox")).isEmptyDirectory();
-}
+    while (Files.exists(site.getPayloadPath(1))) {
+      Thread.sleep(10);
+    }
+    site.stopSite();
+    assertThat(site.dataDirectory.resolve("outbox")).isEmptyDirectory();
+  }
 
-@ParameterizedTest
-@EnumSource(names = {"PHASE_COLLECTING", "PHASE_SEALED"})
-void resendsTheSameBytesToANewAssigneeDespiteItsReceipt(Phase lastPhase) throws Exception {
-  site.completeRound(1);
-  site.publishView(1, lastPhase);
-  region.awaitAcknowledgement();
-  ByteString firstUpload = region.uploads.remove(1L);
+  @ParameterizedTest
+  @EnumSource(names = {"PHASE_COLLECTING", "PHASE_SEALED"})
+  void resendsTheSameBytesToANewAssigneeDespiteItsReceipt(Phase lastPhase) throws Exception {
+    site.completeRound(1);
+    site.publishView(1, lastPhase);
+    region.awaitAcknowledgement();
+    ByteString firstUpload = region.uploads.remove(1L);
 
-  region.publishView(site.federation.createView(1, Phase.PHASE_COLLECTING).toBuilder()
-      .setAssignment(Assignment.newBuilder().setNumber(1).setStandbyId("region-1")).setNeedsPayload(true).build(), site.federation.model);
-  site.awaitEvent(SiteEvent.Delivered.class);
-  site.stopSite();
+    region.publishView(
+        site.federation.createView(1, Phase.PHASE_COLLECTING).toBuilder()
+            .setAssignment(Assignment.newBuilder().setNumber(1).setStandbyId("region-1"))
+            .setNeedsPayload(true)
+            .build(),
+        site.federation.model);
+    site.awaitEvent(SiteEvent.Delivered.class);
+    site.stopSite();
 
-  assertThat(region.uploads.get(1L)).isEqualTo(firstUpload);
-  assertThat(site.readLedger()).hasSize(1);
-}
+    assertThat(region.uploads.get(1L)).isEqualTo(firstUpload);
+    assertThat(site.readLedger()).hasSize(1);
+  }
 
   @Test
   void declinesOnlyWhileThePolicyFileIsStricterThanAtTheStart() throws Exception {

@@ -1,26 +1,25 @@
 package org.nareva.client;
 
-import java.util.concurrent.ThreadLocalRandom;
-import io.grpc.ClientInterceptors;
-import java.util.List;
-import java.time.Duration;
-import org.nareva.transport.Channels;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
-import org.nareva.config.NodeConfig;
-import org.nareva.protocol.v1.ChildReport;
-import java.util.concurrent.locks.LockSupport;
-import org.nareva.protocol.v1.ReplicaStatus;
-import org.nareva.config.Roster;
-import org.nareva.protocol.v1.RoundView;
-import io.grpc.ManagedChannel;
-import org.nareva.protocol.v1.Assignment;
-import org.nareva.config.Schedule;
 import io.grpc.ClientInterceptor;
-import org.nareva.config.Member;
-import java.util.function.Supplier;
+import io.grpc.ClientInterceptors;
+import io.grpc.ManagedChannel;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
-
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.nareva.config.Member;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.Roster;
+import org.nareva.config.Schedule;
+import org.nareva.protocol.v1.Assignment;
+import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.ReplicaStatus;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.transport.Channels;
 
 /**
  * Asks a region's other hosts for its assignment while a site's group is silent, or has lost the
@@ -48,7 +47,11 @@ final class AssignmentSearch implements AutoCloseable {
   private volatile boolean isDetached;
 
   /** {@code listener} receives each answer's round and assignment, on any thread. */
-  AssignmentSearch(NodeConfig config, List<ClientInterceptor> interceptors, Supplier<String> assigneeId, BiConsumer<Long, Assignment> listener) {
+  AssignmentSearch(
+      NodeConfig config,
+      List<ClientInterceptor> interceptors,
+      Supplier<String> assigneeId,
+      BiConsumer<Long, Assignment> listener) {
     this.config = config;
     this.interceptors = interceptors;
     this.assigneeId = assigneeId;
@@ -57,7 +60,9 @@ final class AssignmentSearch implements AutoCloseable {
     thread.start();
   }
 
-  void recordReport(ChildReport report) { reportIntervalNanos = TimeUnit.MILLISECONDS.toNanos(report.getIntervalMillis()); }
+  void recordReport(ChildReport report) {
+    reportIntervalNanos = TimeUnit.MILLISECONDS.toNanos(report.getIntervalMillis());
+  }
 
   void recordView(RoundView view) {
     answeredAtNanos = System.nanoTime();
@@ -70,11 +75,16 @@ final class AssignmentSearch implements AutoCloseable {
   }
 
   @Override
-  public void close() { thread.interrupt(); }
+  public void close() {
+    thread.interrupt();
+  }
 
   /** Returns the time until the search is due, which is not positive while it is. */
   private long getRemainingNanos() {
-    long timeoutNanos = Math.max(Schedule.SEARCH_DELAY.toNanos(), reportIntervalNanos + ACKNOWLEDGEMENT_TIMEOUT.toNanos());
+    long timeoutNanos =
+        Math.max(
+            Schedule.SEARCH_DELAY.toNanos(),
+            reportIntervalNanos + ACKNOWLEDGEMENT_TIMEOUT.toNanos());
     return isDetached ? 0 : timeoutNanos - (System.nanoTime() - answeredAtNanos);
   }
 
@@ -97,8 +107,11 @@ final class AssignmentSearch implements AutoCloseable {
   private void searchHosts() throws InterruptedException {
     String silentId = assigneeId.get();
     Roster roster = config.getRoster();
-    List<Thread> polls = roster.getHostIds(config.getSelf().group()).stream().filter(id -> !id.equals(silentId))
-        .map(id -> Thread.startVirtualThread(() -> pollGroup(roster.getReplicas(id)))).toList();
+    List<Thread> polls =
+        roster.getHostIds(config.getSelf().group()).stream()
+            .filter(id -> !id.equals(silentId))
+            .map(id -> Thread.startVirtualThread(() -> pollGroup(roster.getReplicas(id))))
+            .toList();
     try {
       while (getRemainingNanos() <= 0 && config.getRoster().getVersion() == roster.getVersion()) {
         Thread.sleep(POLL_INTERVAL);
@@ -115,7 +128,9 @@ final class AssignmentSearch implements AutoCloseable {
   /** Stays with one replica while it answers and knows a leader. Runs until interrupted. */
   private void pollGroup(List<Member> replicas) {
     int pollCount = 0;
-    for (int index = ThreadLocalRandom.current().nextInt(replicas.size()); ; index = (index + 1) % replicas.size()) {
+    for (int index = ThreadLocalRandom.current().nextInt(replicas.size());
+        ;
+        index = (index + 1) % replicas.size()) {
       Member member = replicas.get(index);
       ManagedChannel channel = Channels.open(config, member);
       try {

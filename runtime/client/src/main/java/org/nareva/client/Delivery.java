@@ -35,9 +35,11 @@ final class Delivery {
   }
 
   Receipt sendTo(Target leader) throws IOException, StatusException, InterruptedException {
-    Reservation reservation = ReplicaCall.callUnary(leader, AggregatorGrpc.getReserveMethod(), offer, RESERVE_TIMEOUT);
- // Until the list is committed, a standby may sum another one, so no byte may leave earlier.
- if (needsCopies && !reservation.hasReceipt()) { needsCopies = false;
+    Reservation reservation =
+        ReplicaCall.callUnary(leader, AggregatorGrpc.getReserveMethod(), offer, RESERVE_TIMEOUT);
+    // Until the list is committed, a standby may sum another one, so no byte may leave earlier.
+    if (needsCopies && !reservation.hasReceipt()) {
+      needsCopies = false;
       leader.tracker().getReplicas().stream()
           .filter(replica -> !replica.id().equals(leader.replica().id()))
           .forEach(follower -> Thread.startVirtualThread(() -> sendCopy(leader, follower)));

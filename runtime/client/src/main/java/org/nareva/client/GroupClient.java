@@ -103,8 +103,10 @@ public final class GroupClient implements Upstream {
       throw new IllegalArgumentException("the roster has no replica in group " + groupId);
     }
     boolean usesRelays =
-        Forwarding.isPermitted(config.getRoster(), 
-            config.getSelf(), config.getRoster().getReplicas(groupId).getFirst());
+        Forwarding.isPermitted(
+            config.getRoster(),
+            config.getSelf(),
+            config.getRoster().getReplicas(groupId).getFirst());
     tracker = new LeaderTracker(replicas, usesRelays, rosters::observeStatus);
   }
 
@@ -403,9 +405,11 @@ public final class GroupClient implements Upstream {
     return statuses;
   }
 
-  public String getGroupId() { return groupId; }
+  public String getGroupId() {
+    return groupId;
+  }
 
-/** Returns whether a roster has moved the caller, or has removed or recreated the group. */
+  /** Returns whether a roster has moved the caller, or has removed or recreated the group. */
   public boolean isObsolete() {
     return !config.getSelf().group().equals(selfGroupId)
         || !config.getRoster().getReplicas(groupId).stream()

@@ -48,17 +48,19 @@ public record NodeStatuses(
   }
 
   /** Returns the standby to which the national tier has assigned a region, if it answers for it. */
- public Optional<String> findStandbyId(String regionId) {
-   return Optional.ofNullable(getNewest(Roster.NATIONAL_GROUP).getStandbyIdsMap().get(regionId))
-       .filter(standbyId -> getNewest(standbyId).containsAdoptedRegions(regionId));
- }
+  public Optional<String> findStandbyId(String regionId) {
+    return Optional.ofNullable(getNewest(Roster.NATIONAL_GROUP).getStandbyIdsMap().get(regionId))
+        .filter(standbyId -> getNewest(standbyId).containsAdoptedRegions(regionId));
+  }
 
- /** Returns the status of a region's sites, from the group that serves them. */
- public ReplicaStatus getAssigneeStatus(String regionId) {
-   return findStandbyId(regionId).map(id -> getNewest(id).getAdoptedRegionsOrThrow(regionId)).orElseGet(() -> getNewest(regionId));
- }
+  /** Returns the status of a region's sites, from the group that serves them. */
+  public ReplicaStatus getAssigneeStatus(String regionId) {
+    return findStandbyId(regionId)
+        .map(id -> getNewest(id).getAdoptedRegionsOrThrow(regionId))
+        .orElseGet(() -> getNewest(regionId));
+  }
 
- /** Returns false if the state of a {@code national} replica may lag, or be a backup's. */
+  /** Returns false if the state of a {@code national} replica may lag, or be a backup's. */
   public static boolean isCurrent(ReplicaStatus national) {
     return national.getLeader() && national.getRecoveryProgress().isEmpty();
   }

@@ -1,25 +1,24 @@
 package org.nareva.client;
 
-import org.nareva.protocol.v1.Offer;
-import java.util.List;
-import java.time.Duration;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import io.grpc.ClientInterceptor;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.nareva.config.NodeConfig;
+import org.nareva.protocol.v1.Assignment;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChildReport;
-import org.slf4j.LoggerFactory;
-import org.nareva.protocol.v1.SpendRecord;
-import com.google.protobuf.ByteString;
-import org.nareva.protocol.v1.RoundView;
-import java.nio.file.Path;
 import org.nareva.protocol.v1.GrantRequest;
-import org.nareva.protocol.v1.Assignment;
+import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Receipt;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.SpendRecord;
 import org.slf4j.Logger;
-import io.grpc.ClientInterceptor;
-import java.util.concurrent.atomic.AtomicLong;
-import java.io.IOException;
-
+import org.slf4j.LoggerFactory;
 
 /**
  * A site's client of the group that serves its region: the region's own, or a standby. It follows
@@ -43,7 +42,9 @@ public final class RegionClient implements Upstream {
   private GroupClient client;
   private boolean closed;
 
-  public RegionClient(NodeConfig config) { this(config, List.of()); }
+  public RegionClient(NodeConfig config) {
+    this(config, List.of());
+  }
 
   public RegionClient(NodeConfig config, List<ClientInterceptor> interceptors) {
     this.config = config;
@@ -55,61 +56,78 @@ public final class RegionClient implements Upstream {
   /** Passes on only the assignee's views. Those of another group only name the assignee. */
   @Override
   public void subscribe(Subscriber subscriber) throws InterruptedException {
-    try (var search = new AssignmentSearch(config, interceptors, this::getAssigneeId, this::followAssignment)) {
-      callAssignee(group -> {
-        group.subscribe(new Subscriber() {
-          @Override
-          public ChildReport takeReport() throws InterruptedException {
-            ChildReport report = subscriber.takeReport();
-            search.recordReport(report);
-            return report;
-          }
+    try (var search =
+        new AssignmentSearch(config, interceptors, this::getAssigneeId, this::followAssignment)) {
+      callAssignee(
+          group -> {
+            group.subscribe(
+                new Subscriber() {
+                  @Override
+                  public ChildReport takeReport() throws InterruptedException {
+                    ChildReport report = subscriber.takeReport();
+                    search.recordReport(report);
+                    return report;
+                  }
 
-          @Override
-          public boolean hasNewReport() { return subscriber.hasNewReport(); }
+                  @Override
+                  public boolean hasNewReport() {
+                    return subscriber.hasNewReport();
+                  }
 
-          @Override
-          public void handleView(RoundView view) throws InterruptedException {
-            search.recordView(view);
-            followAssignment(view.getRound(), view.getAssignment());
-            if (view.getRound() == 0 || isAssignee(group, view.getAssignment())) {
-              subscriber.handleView(view);
-            }
-          }
-        });
-        return group;
-      });
+                  @Override
+                  public void handleView(RoundView view) throws InterruptedException {
+                    search.recordView(view);
+                    followAssignment(view.getRound(), view.getAssignment());
+                    if (view.getRound() == 0 || isAssignee(group, view.getAssignment())) {
+                      subscriber.handleView(view);
+                    }
+                  }
+                });
+            return group;
+          });
     }
   }
 
   @Override
-  public SpendRecord getSpend(ByteString nonce) throws InterruptedException { return callAssignee(group -> group.getSpend(nonce)); }
-
-  @Override
-  public long requestGrant(GrantRequest request) throws InterruptedException { return callAssignee(group -> group.requestGrant(request)); }
-
-  @Override
-  public boolean uploadTrial(long size, Duration timeout) throws InterruptedException { return getClient().uploadTrial(size, timeout); }
-
-  @Override
-  public Receipt deliver(Offer offer, Path payload) throws IOException, InterruptedException { return callAssignee(group -> group.deliver(offer, payload)); }
-
-  @Override
-  public void download(BlobRef blob, long offset, Sink sink) throws IOException, InterruptedException {
-    var nextOffset = new AtomicLong(offset);
-    callAssignee(group -> {
-      group.download(blob, nextOffset.get(), countBytes(sink, nextOffset));
-      return group;
-    });
+  public SpendRecord getSpend(ByteString nonce) throws InterruptedException {
+    return callAssignee(group -> group.getSpend(nonce));
   }
 
   @Override
-  public void downloadAsReader(BlobRef blob, long offset, Sink sink) throws IOException, InterruptedException {
+  public long requestGrant(GrantRequest request) throws InterruptedException {
+    return callAssignee(group -> group.requestGrant(request));
+  }
+
+  @Override
+  public boolean uploadTrial(long size, Duration timeout) throws InterruptedException {
+    return getClient().uploadTrial(size, timeout);
+  }
+
+  @Override
+  public Receipt deliver(Offer offer, Path payload) throws IOException, InterruptedException {
+    return callAssignee(group -> group.deliver(offer, payload));
+  }
+
+  @Override
+  public void download(BlobRef blob, long offset, Sink sink)
+      throws IOException, InterruptedException {
     var nextOffset = new AtomicLong(offset);
-    callAssignee(group -> {
-      group.downloadAsReader(blob, nextOffset.get(), countBytes(sink, nextOffset));
-      return group;
-    });
+    callAssignee(
+        group -> {
+          group.download(blob, nextOffset.get(), countBytes(sink, nextOffset));
+          return group;
+        });
+  }
+
+  @Override
+  public void downloadAsReader(BlobRef blob, long offset, Sink sink)
+      throws IOException, InterruptedException {
+    var nextOffset = new AtomicLong(offset);
+    callAssignee(
+        group -> {
+          group.downloadAsReader(blob, nextOffset.get(), countBytes(sink, nextOffset));
+          return group;
+        });
   }
 
   @Override
@@ -153,7 +171,9 @@ public final class RegionClient implements Upstream {
     }
   }
 
-  private synchronized String getAssigneeId() { return getClient().getGroupId(); }
+  private synchronized String getAssigneeId() {
+    return getClient().getGroupId();
+  }
 
   private synchronized GroupClient getClient() {
     List<String> hostIds = config.getRoster().getHostIds(config.getSelf().group());
@@ -165,7 +185,8 @@ public final class RegionClient implements Upstream {
       round = 0;
       assignment = Assignment.getDefaultInstance();
     }
-    String groupId = hostIds.contains(assignment.getStandbyId()) ? assignment.getStandbyId() : regionId;
+    String groupId =
+        hostIds.contains(assignment.getStandbyId()) ? assignment.getStandbyId() : regionId;
     if (client.isObsolete() || !groupId.equals(client.getGroupId())) {
       LOGGER.info("{} is served by group {} from now on", config.getSelf().id(), groupId);
       client.close();

@@ -1,8 +1,5 @@
 package org.nareva.client;
 
-import org.nareva.protocol.v1.HostNotice;
-
-
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ComparisonChain;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -18,6 +15,7 @@ import org.nareva.config.Role;
 import org.nareva.config.Schedule;
 import org.nareva.protocol.SoftwareVersion;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.HostNotice;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.RoundDirective;
 import org.nareva.protocol.v1.RoundView;
@@ -46,7 +44,7 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   private RoundDirective directive = RoundDirective.getDefaultInstance();
   private long openedAtNanos;
   private long answeredAtNanos = System.nanoTime();
- private HostNotice notice = HostNotice.getDefaultInstance();
+  private HostNotice notice = HostNotice.getDefaultInstance();
   private ChildReport report = ChildReport.getDefaultInstance();
   private long viewChangedAtNanos;
   private Duration lastInterval = Duration.ZERO;
@@ -69,7 +67,8 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   public static boolean isLater(RoundView view, RoundView previous) {
     return ComparisonChain.start()
             .compare(view.getRound(), previous.getRound())
-            .compare(view.getAssignment().getNumber(), previous.getAssignment().getNumber()).compare(view.getPhaseValue(), previous.getPhaseValue())
+            .compare(view.getAssignment().getNumber(), previous.getAssignment().getNumber())
+            .compare(view.getPhaseValue(), previous.getPhaseValue())
             .compareFalseFirst(view.hasRefusal(), previous.hasRefusal())
             .compareTrueFirst(view.getSpec().isEmpty(), previous.getSpec().isEmpty())
             .compare(view.getLastLostRound(), previous.getLastLostRound())
@@ -118,12 +117,19 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     return directive;
   }
 
-  public synchronized HostNotice getNotice() { return notice; }
+  public synchronized HostNotice getNotice() {
+    return notice;
+  }
 
- /** Returns the {@link System#nanoTime} of the leader's last message, or else of this object's creation. */
- public synchronized long getAnsweredAtNanos() { return answeredAtNanos; }
+  /**
+   * Returns the {@link System#nanoTime} of the leader's last message, or else of this object's
+   * creation.
+   */
+  public synchronized long getAnsweredAtNanos() {
+    return answeredAtNanos;
+  }
 
- /** Returns whether the view's round had its spec before this subscription began. */
+  /** Returns whether the view's round had its spec before this subscription began. */
   public synchronized boolean isLate() {
     return firstView != null
         && firstView.getRound() == view.getRound()
@@ -180,7 +186,7 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   @Override
   public synchronized void handleView(RoundView next) {
     boolean endsOutage = System.nanoTime() - answeredAtNanos >= Schedule.SEARCH_DELAY.toNanos();
- answeredAtNanos = System.nanoTime();
+    answeredAtNanos = System.nanoTime();
     // Unlike an acknowledgement, even the view before round 1 has a model.
     if (firstView == null && next.hasModel()) {
       firstView = next;
@@ -192,9 +198,11 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
               next.getMinIntervalMillis(), 0, (int) Schedule.IDLE_HEARTBEAT_INTERVAL.toMillis());
       RoundDirective previous = directive;
       HostNotice previousNotice = notice;
- directive = next.getDirective();
- notice = next.getNotice();
- if (endsOutage || !notice.equals(previousNotice) ||directive.getRound() != previous.getRound()
+      directive = next.getDirective();
+      notice = next.getNotice();
+      if (endsOutage
+          || !notice.equals(previousNotice)
+          || directive.getRound() != previous.getRound()
           || directive.getSealRule() != previous.getSealRule()) {
         onViewChange.run();
       }
@@ -253,10 +261,10 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
           : Schedule.IDLE_HEARTBEAT_INTERVAL;
     }
     if (view.getPhase() == Phase.PHASE_SEALED) {
-   // If the group fails before it delivers, a standby waits for this site.
-   return Schedule.IDLE_HEARTBEAT_INTERVAL;
- }
- long now = System.nanoTime();
+      // If the group fails before it delivers, a standby waits for this site.
+      return Schedule.IDLE_HEARTBEAT_INTERVAL;
+    }
+    long now = System.nanoTime();
     long overdueNanos =
         Math.min(now - openedAtNanos - schedule.period().toNanos(), now - viewChangedAtNanos);
     if (view.getRound() == schedule.maxRounds()

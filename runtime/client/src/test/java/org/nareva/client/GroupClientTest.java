@@ -134,7 +134,8 @@ class GroupClientTest {
 
       subscription.updateReport(report -> report.setFinishedRound(1));
 
-      assertThat(subscription.awaitView(view -> view.getRound() > 1, TIMEOUT).getRound()).isGreaterThan(1);
+      assertThat(subscription.awaitView(view -> view.getRound() > 1, TIMEOUT).getRound())
+          .isGreaterThan(1);
       assertThat(group.getSteps("report").getLast().replicaIndex()).isOne();
     }
   }

@@ -76,7 +76,15 @@ final class AdmissionInterceptor implements ServerInterceptor {
         new AdmittedCall<>(
             call,
             Contexts.interceptCall(
-                Context.current().withValues(Callers.CALLER, caller, Delegation.CHILD_ID, headers.get(Delegation.HEADER)), call, headers, next),
+                Context.current()
+                    .withValues(
+                        Callers.CALLER,
+                        caller,
+                        Delegation.CHILD_ID,
+                        headers.get(Delegation.HEADER)),
+                call,
+                headers,
+                next),
             expiry,
             () -> identifyCaller(call, originCertificate));
     openCalls.add(admitted);

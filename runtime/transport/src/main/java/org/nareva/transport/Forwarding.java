@@ -1,14 +1,12 @@
 package org.nareva.transport;
 
-import org.nareva.config.Roster;
-
-
 import io.grpc.Channel;
 import io.grpc.ClientInterceptors;
 import io.grpc.Metadata;
 import io.grpc.stub.MetadataUtils;
 import org.nareva.config.Member;
 import org.nareva.config.Role;
+import org.nareva.config.Roster;
 
 /**
  * The headers and rules by which a call reaches a replica through one of its peers, the relay. The

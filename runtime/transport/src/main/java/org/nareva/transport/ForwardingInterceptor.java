@@ -1,8 +1,5 @@
 package org.nareva.transport;
 
-import java.util.Set;
-
-
 import io.grpc.CallOptions;
 import io.grpc.Context;
 import io.grpc.ManagedChannel;
@@ -13,6 +10,7 @@ import io.grpc.ServerInterceptor;
 import java.security.cert.CertificateException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
@@ -42,7 +40,9 @@ final class ForwardingInterceptor implements ServerInterceptor, AutoCloseable {
     }
     Member self = config.getSelf();
     Callers.require(
-        caller -> Forwarding.isPermitted(config.getRoster(), caller, self) && !headers.containsKey(Forwarding.ORIGIN));
+        caller ->
+            Forwarding.isPermitted(config.getRoster(), caller, self)
+                && !headers.containsKey(Forwarding.ORIGIN));
     Member destination =
         config
             .getRoster()
@@ -54,7 +54,7 @@ final class ForwardingInterceptor implements ServerInterceptor, AutoCloseable {
                         Reason.MALFORMED,
                         Forwarding.DESTINATION.name() + " names no peer of " + self.id()));
     Metadata forwardedHeaders = new Metadata();
- forwardedHeaders.merge(headers, Set.of(Delegation.HEADER));
+    forwardedHeaders.merge(headers, Set.of(Delegation.HEADER));
     try {
       forwardedHeaders.put(
           Forwarding.ORIGIN, AdmissionInterceptor.getClientCertificate(call).getEncoded());

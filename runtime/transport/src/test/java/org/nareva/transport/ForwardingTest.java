@@ -76,7 +76,7 @@ class ForwardingTest {
     "national-2, region-0-replica-1, region-0-replica-0, national-2 at region-0-replica-0",
     "region-1-replica-0, national-1, national-0, region-1-replica-0 at national-0",
     "region-3-site-0, region-0-replica-1, region-0-replica-0, region-3-site-0 at region-0-replica-0",
-"operator, national-1, national-0, PERMISSION_DENIED",
+    "operator, national-1, national-0, PERMISSION_DENIED",
     "national-2, national-1, national-0, PERMISSION_DENIED",
     "region-1-site-0, region-0-replica-1, region-0-replica-0, PERMISSION_DENIED",
     "region-0-site-0, region-0-replica-1, national-0, INVALID_ARGUMENT",

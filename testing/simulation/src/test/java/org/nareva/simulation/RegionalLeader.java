@@ -60,7 +60,10 @@ final class RegionalLeader extends Leader {
   @Override
   CompletableFuture<?> performAction(Action action, Task task) {
     return switch ((Action.Regional) action) {
-      case Action.CopyVersionFiles _, Action.CheckReceipts _, Action.UploadTrial _, Action.RequestHandover _ ->
+      case Action.CopyVersionFiles _,
+          Action.CheckReceipts _,
+          Action.UploadTrial _,
+          Action.RequestHandover _ ->
           throw new IllegalStateException("RegionalPolicy does not return " + action);
       case Action.FetchModelAndOpen _ ->
           commitCommand(addBaseVersion(RegionalPolicy.createOpening(state.getRound(), inputs)));

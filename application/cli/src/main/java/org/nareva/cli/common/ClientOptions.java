@@ -1,19 +1,16 @@
 package org.nareva.cli.common;
 
-import org.nareva.protocol.RefusedException;
-import org.nareva.client.UnavailableException;
-import java.util.OptionalLong;
-
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.OptionalLong;
 import org.nareva.client.GroupClient;
 import org.nareva.client.NodeProber;
 import org.nareva.client.RosterExchange;
+import org.nareva.client.UnavailableException;
 import org.nareva.client.status.FederationStatus;
 import org.nareva.config.CertificateExpiry;
 import org.nareva.config.ConfigException;
@@ -22,6 +19,7 @@ import org.nareva.config.NodeConfig;
 import org.nareva.config.NodePlan;
 import org.nareva.config.Role;
 import org.nareva.config.Roster;
+import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ControlReply;
 import org.nareva.protocol.v1.ControlRequest;
@@ -36,8 +34,8 @@ final class ClientOptions {
   /** A status lists every refused site of the recent rounds. */
   private static final int MAX_STATUS_SIZE = 32 << 20;
 
- /** The time in which a group must confirm the latest version, or a site tries the next host. */
- private static final Duration HOST_TIMEOUT = Duration.ofSeconds(3);
+  /** The time in which a group must confirm the latest version, or a site tries the next host. */
+  private static final Duration HOST_TIMEOUT = Duration.ofSeconds(3);
 
   @Parameters(
       index = "0",
@@ -112,21 +110,21 @@ final class ClientOptions {
   }
 
   /** A site calls its region, or else a standby. Any other node calls the national group. */
- public static GroupClient openClient(NodeConfig config) throws InterruptedException {
-   if (config.getSelf().role() != Role.SITE) {
-     return new GroupClient(config, Roster.NATIONAL_GROUP, List.of());
-   }
-   List<String> hostIds = config.getRoster().getHostIds(config.getSelf().group());
-   for (String groupId : hostIds.size() > 1 ? hostIds : List.<String>of()) {
-     var client = new GroupClient(config, groupId, List.of());
-     try {
-       var _ = client.getVersion(OptionalLong.empty(), HOST_TIMEOUT);
-       return client;
-     } catch (UnavailableException | RefusedException _) {
-       client.close();
-     }
-   }
-   // Without the national tier, the region still serves the versions that it has.
-   return new GroupClient(config, config.getSelf().group(), List.of());
- }
+  public static GroupClient openClient(NodeConfig config) throws InterruptedException {
+    if (config.getSelf().role() != Role.SITE) {
+      return new GroupClient(config, Roster.NATIONAL_GROUP, List.of());
+    }
+    List<String> hostIds = config.getRoster().getHostIds(config.getSelf().group());
+    for (String groupId : hostIds.size() > 1 ? hostIds : List.<String>of()) {
+      var client = new GroupClient(config, groupId, List.of());
+      try {
+        var _ = client.getVersion(OptionalLong.empty(), HOST_TIMEOUT);
+        return client;
+      } catch (UnavailableException | RefusedException _) {
+        client.close();
+      }
+    }
+    // Without the national tier, the region still serves the versions that it has.
+    return new GroupClient(config, config.getSelf().group(), List.of());
+  }
 }

@@ -1,8 +1,5 @@
 package org.nareva.cli.doctor;
 
-import java.util.function.BiFunction;
-
-
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Ints;
 import io.grpc.ManagedChannel;
@@ -21,6 +18,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.nareva.config.Address;
 import org.nareva.config.FreePorts;
@@ -75,16 +73,31 @@ final class NetworkChecks {
     roster.getMembers().stream()
         .filter(target -> !target.equals(self) && isDialed(self, target))
         .forEach(target -> checks.add(() -> checkMember(target, Diagnosis::fail)));
- roster.getMembers().stream().filter(target -> isOtherHost(roster, self, target))
-   .forEach(target -> checks.add(() -> checkMember(target, (subject, cause) -> Diagnosis.warn(subject, "needed only while a standby serves a region: " + cause))));
- return checks; }
+    roster.getMembers().stream()
+        .filter(target -> isOtherHost(roster, self, target))
+        .forEach(
+            target ->
+                checks.add(
+                    () ->
+                        checkMember(
+                            target,
+                            (subject, cause) ->
+                                Diagnosis.warn(
+                                    subject,
+                                    "needed only while a standby serves a region: " + cause))));
+    return checks;
+  }
 
- /** A site dials its region's standbys, and a replica the groups with which it shares a region. */
- private static boolean isOtherHost(Roster roster, Member caller, Member target) {
-   if (target.group().equals(caller.group())) { return false; }
-   return caller.role() == Role.SITE ? roster.isHost(target, caller.group())
-       : roster.getRegionIds().stream().anyMatch(id -> roster.isHost(caller, id) && roster.isHost(target, id));
- }
+  /** A site dials its region's standbys, and a replica the groups with which it shares a region. */
+  private static boolean isOtherHost(Roster roster, Member caller, Member target) {
+    if (target.group().equals(caller.group())) {
+      return false;
+    }
+    return caller.role() == Role.SITE
+        ? roster.isHost(target, caller.group())
+        : roster.getRegionIds().stream()
+            .anyMatch(id -> roster.isHost(caller, id) && roster.isHost(target, id));
+  }
 
   private static boolean isDialed(Member caller, Member target) {
     boolean isOwnRegion = target.role() == Role.REGION && target.group().equals(caller.group());
@@ -118,7 +131,8 @@ final class NetworkChecks {
             subject, "no connection; start that replica, or open the port in the firewall");
   }
 
-  private Diagnosis checkMember(Member target, BiFunction<String, String, Diagnosis> createFailure) {
+  private Diagnosis checkMember(
+      Member target, BiFunction<String, String, Diagnosis> createFailure) {
     String subject = target.id() + " at " + config.getApiDialAddress(target);
     long ownVersion = config.getRoster().getVersion();
     ManagedChannel channel = Channels.open(config, target);
@@ -139,7 +153,9 @@ final class NetworkChecks {
               + (hasHigherRoster ? "; it has a newer roster, which a running node fetches" : ""));
     } catch (StatusRuntimeException e) {
       Instant now = Instant.now();
-      return createFailure.apply( subject, Tls.findExpiredCertificate(config, target, now)
+      return createFailure.apply(
+          subject,
+          Tls.findExpiredCertificate(config, target, now)
               .map(expiry -> expiry.describeState(now))
               .orElseGet(() -> explainFailure(e)));
     } finally {

@@ -1,8 +1,6 @@
 package org.nareva.cli.enrolment;
 
 import com.google.common.base.Splitter;
-
-
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -117,11 +115,15 @@ final class RosterCommand {
         description = "The permanent id of a site's hospital, which no other site id may have.")
     Map<String, String> organizationsBySite = new LinkedHashMap<>();
 
-    @Option(names = "--standbys", arity = "1..*", paramLabel = "REGION=STANDBY,...",
- description = "The regions that serve REGION's sites while it is down, in order. None if empty.")
- Map<String, String> standbysByRegion = new LinkedHashMap<>();
+    @Option(
+        names = "--standbys",
+        arity = "1..*",
+        paramLabel = "REGION=STANDBY,...",
+        description =
+            "The regions that serve REGION's sites while it is down, in order. None if empty.")
+    Map<String, String> standbysByRegion = new LinkedHashMap<>();
 
- @Option(
+    @Option(
         names = "--revoke",
         arity = "1..*",
         paramLabel = "ID",
@@ -172,8 +174,11 @@ final class RosterCommand {
       removedRegionIds.forEach(draft::removeRegion);
       added.forEach(draft::addMember);
       organizationsBySite.forEach(draft::setOrganization);
-      standbysByRegion.forEach((id, list) -> draft.setStandbys(id, Splitter.on(',').omitEmptyStrings().trimResults().splitToList(list)));
-revokedIds.forEach(draft::revokeMember);
+      standbysByRegion.forEach(
+          (id, list) ->
+              draft.setStandbys(
+                  id, Splitter.on(',').omitEmptyStrings().trimResults().splitToList(list)));
+      revokedIds.forEach(draft::revokeMember);
       replaced.forEach(draft::replaceMember);
       if (settingsFile != null) {
         draft.setSettingsFile(settingsFile);

@@ -62,10 +62,12 @@ class AuthorizationTest {
         Map.of(
             List.of("region-0-site-0", REGION_ID),
             Sets.union(CHILD_METHODS, Set.of("RequestGrant")),
- // Region 0 is a standby of region 3, and not of region 1.
- List.of("region-3-site-0", REGION_ID), Sets.union(CHILD_METHODS, Set.of("RequestGrant")),
- List.of("region-1-replica-0", REGION_ID), Set.of("GetStatus"),
- List.of(REGION_ID, REGION_ID),
+            // Region 0 is a standby of region 3, and not of region 1.
+            List.of("region-3-site-0", REGION_ID),
+            Sets.union(CHILD_METHODS, Set.of("RequestGrant")),
+            List.of("region-1-replica-0", REGION_ID),
+            Set.of("GetStatus"),
+            List.of(REGION_ID, REGION_ID),
             Set.of("GetStatus"),
             List.of("operator", REGION_ID),
             READ_METHODS,
@@ -79,16 +81,22 @@ class AuthorizationTest {
             regionMethods,
             List.of("operator", "national-0"),
             operatorMethods);
-    try (var federation = new InProcessFederation(directory, List.of(8, 8, 8, 8), 1, 1)) { federation.startKeyHolders();
+    try (var federation = new InProcessFederation(directory, List.of(8, 8, 8, 8), 1, 1)) {
+      federation.startKeyHolders();
       federation.startNode("national-0");
       federation.startNode(REGION_ID);
-      for (int index = 1; index < 4; index++) { federation.startNode("region-" + index + "-replica-0"); }
- federation.control(ControlRequest.newBuilder().setSetPaused(true));
+      for (int index = 1; index < 4; index++) {
+        federation.startNode("region-" + index + "-replica-0");
+      }
+      federation.control(ControlRequest.newBuilder().setSetPaused(true));
       for (String serverId : List.of(REGION_ID, "national-0")) {
         for (String callerId :
             List.of(
                 "region-0-site-0",
-                "region-1-site-0", "region-3-site-0", REGION_ID, "region-1-replica-0",
+                "region-1-site-0",
+                "region-3-site-0",
+                REGION_ID,
+                "region-1-replica-0",
                 "national-0",
                 "keyholder-0",
                 "operator")) {

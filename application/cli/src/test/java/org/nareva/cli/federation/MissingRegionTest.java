@@ -32,7 +32,10 @@ import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.DurableFiles;
 
-/** Federations of 3 regions without standbys that start, restart and serve while some regions are down. */
+/**
+ * Federations of 3 regions without standbys that start, restart and serve while some regions are
+ * down.
+ */
 class MissingRegionTest {
   private static final String NATIONAL_ID = "national-0";
   private static final String REGION_0 = "region-0-replica-0";
@@ -183,7 +186,8 @@ class MissingRegionTest {
         Settings.create(InProcessFederation.DIMENSION, new Budget(8, 1e-6, 1), 16, schedule);
     return new InProcessFederation(
         Provisioner.create(
-            FederationFile.createLocal(settings, List.of(8, 8, 8), 1, 1).withoutStandbys(), directory.resolve(name)));
+            FederationFile.createLocal(settings, List.of(8, 8, 8), 1, 1).withoutStandbys(),
+            directory.resolve(name)));
   }
 
   private static void restartNodes(InProcessFederation federation, String... ids) throws Exception {

@@ -83,7 +83,8 @@ class RoundTest {
     }
   }
 
-  static void assertAggregateIsExact(InProcessFederation federation, String replicaId, long number, Path directory)
+  static void assertAggregateIsExact(
+      InProcessFederation federation, String replicaId, long number, Path directory)
       throws Exception {
     try (var reader = Readers.openReader(federation, replicaId)) {
       ModelReader.PublishedVersion published = reader.getVersion(number);

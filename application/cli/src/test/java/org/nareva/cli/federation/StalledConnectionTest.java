@@ -174,7 +174,8 @@ class StalledConnectionTest {
   private void receiveView() throws InterruptedException {
     try (var subscription = new RoundSubscription(site, client, () -> {})) {
       subscription.start();
-      assertThat(subscription.awaitView(view -> view.getRound() > 0, VIEW_TIMEOUT).getRound()).isPositive();
+      assertThat(subscription.awaitView(view -> view.getRound() > 0, VIEW_TIMEOUT).getRound())
+          .isPositive();
     }
   }
 

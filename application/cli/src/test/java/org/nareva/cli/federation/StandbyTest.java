@@ -1,29 +1,28 @@
 package org.nareva.cli.federation;
 
-import org.junit.jupiter.api.io.TempDir;
-import org.nareva.protocol.RefusedException;
-import org.nareva.config.FederationFile;
-import java.util.List;
-import org.nareva.protocol.v1.Reason;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.nareva.config.Provisioner;
-import org.nareva.privacy.Budget;
-import java.util.concurrent.CopyOnWriteArrayList;
-import org.nareva.aggregator.AggregatorEvent;
-import java.util.Map;
-import java.nio.file.Path;
-import org.nareva.config.Schedule;
-import org.nareva.config.Settings;
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
-import org.nareva.config.Role;
-import org.nareva.protocol.v1.ControlRequest;
-
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nareva.cli.CommandResult.runCommand;
 import static org.nareva.cli.federation.Consortium.runSuccessfully;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.config.FederationFile;
+import org.nareva.config.Provisioner;
+import org.nareva.config.Role;
+import org.nareva.config.Schedule;
+import org.nareva.config.Settings;
+import org.nareva.privacy.Budget;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.protocol.v1.Reason;
 
 /** Three regions of 8 sites with the default timeouts. The floor needs region 1, which fails. */
 class StandbyTest {
@@ -46,11 +45,14 @@ class StandbyTest {
       federation.stopNode(HOME_ID);
 
       assertComplete(federation, 1);
-      releases.forEach((id, release) -> assertThat(federation.releases.get(1L).get(id)).isSameAs(release));
+      releases.forEach(
+          (id, release) -> assertThat(federation.releases.get(1L).get(id)).isSameAs(release));
       assertThat(assigneeIds).startsWith("region-2");
       Path site = federation.directory.getNodeFile(LATE_SITE_ID);
       runSuccessfully("model", "get", site, "-o", directory.resolve("model.safetensors"));
-      waitUntil(() -> runCommand("status", federation.directory.path()).out(), text -> text.contains("region-1 (at region-2)") && !text.contains("cannot train"));
+      waitUntil(
+          () -> runCommand("status", federation.directory.path()).out(),
+          text -> text.contains("region-1 (at region-2)") && !text.contains("cannot train"));
 
       // A restarted site finds the standby, and recovers its spend there.
       federation.stopNode(LATE_SITE_ID);
@@ -69,7 +71,8 @@ class StandbyTest {
   void groupThatLostTheNationalTierHandsOverThePayloadOfAnOfflineSite() throws Exception {
     try (var federation = startUntilLastUpload(1)) {
       federation.stopNode("region-1-site-0");
-      federation.isLinkCut = (first, second) -> first.id().equals(HOME_ID) && second.role() == Role.NATIONAL;
+      federation.isLinkCut =
+          (first, second) -> first.id().equals(HOME_ID) && second.role() == Role.NATIONAL;
 
       assertComplete(federation, 1);
       assertThat(assigneeIds).isNotEmpty();
@@ -80,13 +83,16 @@ class StandbyTest {
   void standbySumsTheListThatTheFailedGroupHadCommitted() throws Exception {
     try (var federation = startUntilLastUpload(1)) {
       var isListed = new AtomicBoolean();
-      federation.aggregatorListener = (id, event) -> {
-        recordMove(event);
-        if (event instanceof AggregatorEvent.UploadProgressed upload && upload.childId().equals("region-1") && assigneeIds.isEmpty()) {
-          isListed.set(true);
-          throw new RefusedException(Reason.BUSY, "the test blocks the summary");
-        }
-      };
+      federation.aggregatorListener =
+          (id, event) -> {
+            recordMove(event);
+            if (event instanceof AggregatorEvent.UploadProgressed upload
+                && upload.childId().equals("region-1")
+                && assigneeIds.isEmpty()) {
+              isListed.set(true);
+              throw new RefusedException(Reason.BUSY, "the test blocks the summary");
+            }
+          };
       waitUntil(isListed::get);
       federation.stopNode(HOME_ID);
 
@@ -97,7 +103,8 @@ class StandbyTest {
   @Test
   void regionReturnsInTheRoundIfItsSitesCannotReachAStandby() throws Exception {
     try (var federation = startUntilLastUpload(1)) {
-      federation.isLinkCut = (first, second) -> first.role() == Role.SITE && !first.group().equals(second.group());
+      federation.isLinkCut =
+          (first, second) -> first.role() == Role.SITE && !first.group().equals(second.group());
       federation.stopNode(HOME_ID);
       waitUntil(() -> !assigneeIds.isEmpty());
       isLateSiteBlocked = false;
@@ -112,17 +119,30 @@ class StandbyTest {
   private InProcessFederation startUntilLastUpload(int roundCount) throws Exception {
     Duration timeout = InProcessFederation.TIMEOUT;
     var schedule = new Schedule(Duration.ZERO, timeout, timeout, null, null, roundCount, true);
-    Settings settings = Settings.create(InProcessFederation.DIMENSION, new Budget(8, 1e-6, roundCount), SITE_COUNT, schedule);
-    var federation = new InProcessFederation(Provisioner.create(FederationFile.createLocal(settings, List.of(8, 8, 8), 1, 1), directory.resolve("federation")));
-    federation.aggregatorListener = (id, event) -> {
-      recordMove(event);
-      if (isLateSiteBlocked && id.equals(HOME_ID) && event instanceof AggregatorEvent.UploadProgressed upload && upload.childId().equals(LATE_SITE_ID)) {
-        throw new RefusedException(Reason.BUSY, "the test blocks the upload");
-      }
-    };
+    Settings settings =
+        Settings.create(
+            InProcessFederation.DIMENSION, new Budget(8, 1e-6, roundCount), SITE_COUNT, schedule);
+    var federation =
+        new InProcessFederation(
+            Provisioner.create(
+                FederationFile.createLocal(settings, List.of(8, 8, 8), 1, 1),
+                directory.resolve("federation")));
+    federation.aggregatorListener =
+        (id, event) -> {
+          recordMove(event);
+          if (isLateSiteBlocked
+              && id.equals(HOME_ID)
+              && event instanceof AggregatorEvent.UploadProgressed upload
+              && upload.childId().equals(LATE_SITE_ID)) {
+            throw new RefusedException(Reason.BUSY, "the test blocks the upload");
+          }
+        };
     federation.startNodes();
     federation.resumeTraining();
-    waitUntil(() -> federation.receiptCount.get() >= SITE_COUNT - 1 && federation.releases.get(1L).size() == SITE_COUNT);
+    waitUntil(
+        () ->
+            federation.receiptCount.get() >= SITE_COUNT - 1
+                && federation.releases.get(1L).size() == SITE_COUNT);
     return federation;
   }
 

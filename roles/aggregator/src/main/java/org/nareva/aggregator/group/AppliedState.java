@@ -1,13 +1,10 @@
 package org.nareva.aggregator.group;
 
 import com.google.common.collect.Lists;
-import java.util.List;
-import org.nareva.aggregator.state.Assignments;
-
-
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -15,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.aggregator.state.Assignments;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Derivations;
 import org.nareva.aggregator.state.GroupTransitions;
@@ -100,7 +98,9 @@ public final class AppliedState implements ReplicatedState {
   /** Returns whether clients may download {@code id}. A child's payload is never served. */
   public boolean isPublished(BlobId id) {
     GroupState state = current.state();
- return files.isPublished(state, id) || Assignments.listHostedRounds(state).stream().anyMatch(round -> round.hasModel() && Blobs.toId(round.getModel()).equals(id));
+    return files.isPublished(state, id)
+        || Assignments.listHostedRounds(state).stream()
+            .anyMatch(round -> round.hasModel() && Blobs.toId(round.getModel()).equals(id));
   }
 
   @Override
@@ -155,8 +155,14 @@ public final class AppliedState implements ReplicatedState {
     listener.accept(new AggregatorEvent.Committed(after.getRound().getNumber(), kind, leader));
     if (leader) {
       String regionId = command.getAdoptedRegionId();
- TransitionEvents.derive(command, Assignments.getRegionState(before, regionId), Assignments.getRegionState(after, regionId))
-   .forEach(event -> listener.accept(regionId.isEmpty() ? event : new AggregatorEvent.Adopted(regionId, event)));
+      TransitionEvents.derive(
+              command,
+              Assignments.getRegionState(before, regionId),
+              Assignments.getRegionState(after, regionId))
+          .forEach(
+              event ->
+                  listener.accept(
+                      regionId.isEmpty() ? event : new AggregatorEvent.Adopted(regionId, event)));
     }
     publishState(after);
     if (command.hasAccept() && GroupTransitions.isSealImplied(tier, after)) {
@@ -192,27 +198,27 @@ public final class AppliedState implements ReplicatedState {
     Set<BlobId> inUse = new HashSet<>();
     Derivations.listTemporaryFiles(state).forEach(file -> inUse.add(Blobs.toId(file)));
     for (Round round : Assignments.listHostedRounds(state)) {
-if (tier == Tier.REGIONAL && round.hasModel()) {
-      inUse.add(Blobs.toId(round.getModel()));
+      if (tier == Tier.REGIONAL && round.hasModel()) {
+        inUse.add(Blobs.toId(round.getModel()));
+      }
+      if (Assignments.keepsPayloads(round)) {
+        Rounds.getAcceptedChildren(round).forEach(child -> inUse.add(getPayloadId(child)));
+      }
     }
-    if (Assignments.keepsPayloads(round)) {
-      Rounds.getAcceptedChildren(round).forEach(child -> inUse.add(getPayloadId(child)));
-    }
-    }
-return inUse;
+    return inUse;
   }
 
   @Override
   public Set<BlobId> getPayloadsReserved() {
     Set<BlobId> reserved = new HashSet<>();
- for (Round round : Assignments.listHostedRounds(current.state())) {
-    if (!Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED)) {
-      round.getChildrenList().stream()
-          .filter(child -> child.hasOffer() && Rounds.isUndecided(child))
-          .forEach(child -> reserved.add(getPayloadId(child)));
+    for (Round round : Assignments.listHostedRounds(current.state())) {
+      if (!Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED)) {
+        round.getChildrenList().stream()
+            .filter(child -> child.hasOffer() && Rounds.isUndecided(child))
+            .forEach(child -> reserved.add(getPayloadId(child)));
+      }
     }
-    }
-return reserved;
+    return reserved;
   }
 
   @Override
@@ -280,11 +286,16 @@ return reserved;
               newPhase ? now : current.phaseStartedAtNanos());
     }
     stateChanged.raise();
-    if (newPhase || next.getRostersCount() != knownRosterCount || !listPhases(next).equals(listPhases(previous.state()))) { viewChanged.raise(); } }
+    if (newPhase
+        || next.getRostersCount() != knownRosterCount
+        || !listPhases(next).equals(listPhases(previous.state()))) {
+      viewChanged.raise();
+    }
+  }
 
- private static List<Phase> listPhases(GroupState state) {
-   return Lists.transform(Assignments.listHostedRounds(state), Round::getPhase);
- }
+  private static List<Phase> listPhases(GroupState state) {
+    return Lists.transform(Assignments.listHostedRounds(state), Round::getPhase);
+  }
 
   private static BlobId getPayloadId(Child child) {
     return Blobs.toId(child.getOffer().getPayload());

@@ -1,8 +1,5 @@
 package org.nareva.aggregator.group;
 
-import org.nareva.aggregator.state.Assignments;
-
-
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import java.io.IOException;
@@ -23,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.AggregatorOptions;
 import org.nareva.aggregator.recovery.RecoveryStatus;
+import org.nareva.aggregator.state.Assignments;
 import org.nareva.aggregator.state.RecoveryGrace;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
@@ -67,10 +65,12 @@ public final class LocalReplica implements AutoCloseable {
   /** Below the timeout of a child's call. Its retry waits for the same proposal. */
   private static final Duration BATCHED_COMMIT_TIMEOUT = Duration.ofSeconds(10);
 
-  /** The instance for the group's own children. Only it has current values of the mutable fields. */
- public final LocalReplica home;
+  /**
+   * The instance for the group's own children. Only it has current values of the mutable fields.
+   */
+  public final LocalReplica home;
 
-public final NodeConfig config;
+  public final NodeConfig config;
   public final Tier tier;
   public final AppliedState applied;
   public final ReplicaGroup group;
@@ -93,16 +93,15 @@ public final NodeConfig config;
 
   private final CommandBatcher batcher;
 
- /** Empty in {@link #home}. */
- private final String adoptedRegionId;
-
+  /** Empty in {@link #home}. */
+  private final String adoptedRegionId;
 
   private volatile @Nullable RoundSpec verifiedSpec;
 
   public LocalReplica(NodeConfig config, AggregatorOptions options) throws IOException {
     home = this;
- adoptedRegionId = "";
- this.config = config;
+    adoptedRegionId = "";
+    this.config = config;
     tier = config.getSelf().role() == Role.NATIONAL ? Tier.NATIONAL : Tier.REGIONAL;
     listener = options.listener();
 
@@ -119,34 +118,55 @@ public final NodeConfig config;
   }
 
   private LocalReplica(LocalReplica home, String adoptedRegionId) {
- this.home = home; this.adoptedRegionId = adoptedRegionId;
- config = home.config; tier = home.tier; applied = home.applied; group = home.group; recovery = home.recovery; work = home.work; batcher = home.batcher;
- listener = event -> home.listener.accept(new AggregatorEvent.Adopted(adoptedRegionId, event));
-}
+    this.home = home;
+    this.adoptedRegionId = adoptedRegionId;
+    config = home.config;
+    tier = home.tier;
+    applied = home.applied;
+    group = home.group;
+    recovery = home.recovery;
+    work = home.work;
+    batcher = home.batcher;
+    listener = event -> home.listener.accept(new AggregatorEvent.Adopted(adoptedRegionId, event));
+  }
 
-/** Returns a view whose state, commands and events are those of {@code regionId}. Do not close it. */
-public LocalReplica createAdoptedView(String regionId) { return new LocalReplica(home, regionId); }
+  /**
+   * Returns a view whose state, commands and events are those of {@code regionId}. Do not close it.
+   */
+  public LocalReplica createAdoptedView(String regionId) {
+    return new LocalReplica(home, regionId);
+  }
 
-/** Returns the region whose sites this instance serves, or the id of the national group. */
-public String getRegionId() { return isAdopted() ? adoptedRegionId : config.getSelf().group(); }
+  /** Returns the region whose sites this instance serves, or the id of the national group. */
+  public String getRegionId() {
+    return isAdopted() ? adoptedRegionId : config.getSelf().group();
+  }
 
-/** Returns the path of a temporary file, of which each hosted region has its own. */
- public Path getWorkFile(String name) { return config.getDataDirectory().resolve(isAdopted() ? adoptedRegionId + "." + name : name); }
+  /** Returns the path of a temporary file, of which each hosted region has its own. */
+  public Path getWorkFile(String name) {
+    return config.getDataDirectory().resolve(isAdopted() ? adoptedRegionId + "." + name : name);
+  }
 
- public boolean isAdopted() { return !adoptedRegionId.isEmpty(); }
+  public boolean isAdopted() {
+    return !adoptedRegionId.isEmpty();
+  }
 
-/** Returns the group's state for any region that it may serve. */
-public GroupState getRegionState(String regionId) {
-  return Assignments.getRegionState(home.getState(), regionId.equals(home.getRegionId()) ? "" : regionId);
-}
+  /** Returns the group's state for any region that it may serve. */
+  public GroupState getRegionState(String regionId) {
+    return Assignments.getRegionState(
+        home.getState(), regionId.equals(home.getRegionId()) ? "" : regionId);
+  }
 
-/** The times are those of the group's own round. */
-public AppliedState.TimedState getTimedState() {
-  AppliedState.TimedState timed = applied.getCurrent();
-  return new AppliedState.TimedState(Assignments.getRegionState(timed.state(), adoptedRegionId), timed.openedAtNanos(), timed.phaseStartedAtNanos());
-}
+  /** The times are those of the group's own round. */
+  public AppliedState.TimedState getTimedState() {
+    AppliedState.TimedState timed = applied.getCurrent();
+    return new AppliedState.TimedState(
+        Assignments.getRegionState(timed.state(), adoptedRegionId),
+        timed.openedAtNanos(),
+        timed.phaseStartedAtNanos());
+  }
 
-/** Returns a new channel to each other replica of this group, by id. The caller closes them. */
+  /** Returns a new channel to each other replica of this group, by id. The caller closes them. */
   public Map<String, ManagedChannel> openPeerChannels() {
     Member self = config.getSelf();
     return getRoster().getReplicas(self.group()).stream()
@@ -255,7 +275,7 @@ public AppliedState.TimedState getTimedState() {
    *     outcome is unknown
    */
   public void commit(Command unrouted, List<BlobId> payloads) throws InterruptedException {
- Command command = unrouted.toBuilder().setAdoptedRegionId(adoptedRegionId).build();
+    Command command = unrouted.toBuilder().setAdoptedRegionId(adoptedRegionId).build();
     byte[] result;
     if (command.hasRecordHeaders() || !command.getChildId().isEmpty()) {
       result =

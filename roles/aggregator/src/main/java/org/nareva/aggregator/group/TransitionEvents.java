@@ -1,18 +1,16 @@
 package org.nareva.aggregator.group;
 
-import org.nareva.protocol.v1.Assignment;
-import org.nareva.aggregator.state.Assignments;
-
-
 import java.util.ArrayList;
 import java.util.List;
 import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.aggregator.state.Assignments;
 import org.nareva.aggregator.state.OpeningPolicy;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.protocol.v1.Assignment;
 import org.nareva.protocol.v1.Spec;
 import org.nareva.protocol.v1.Version;
 
@@ -58,11 +56,16 @@ final class TransitionEvents {
                       Rounds.getAcceptedChildren(round).size(),
                       Rounds.countAcceptedSites(round)));
       case MOVE_TO -> {
- String regionId = command.getChildId();
- Assignment assignment = Assignments.getAssignment(round, regionId);
- events.add(new AggregatorEvent.RegionMoved(number, regionId, Assignments.getAssigneeId(regionId, assignment), assignment.getNumber()));
-}
-case CONFIRM_DELIVERY -> events.add(new AggregatorEvent.SummaryDelivered(number));
+        String regionId = command.getChildId();
+        Assignment assignment = Assignments.getAssignment(round, regionId);
+        events.add(
+            new AggregatorEvent.RegionMoved(
+                number,
+                regionId,
+                Assignments.getAssigneeId(regionId, assignment),
+                assignment.getNumber()));
+      }
+      case CONFIRM_DELIVERY -> events.add(new AggregatorEvent.SummaryDelivered(number));
       case SAVE -> {
         Version version = Rounds.getLatestVersion(after);
         events.add(

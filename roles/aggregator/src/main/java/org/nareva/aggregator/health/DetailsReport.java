@@ -76,15 +76,22 @@ final class DetailsReport {
     }
   }
 
-  /** Returns the fields that describe an adopted region's sites, with only its last round's refusals. */
- static ReplicaStatus createAdoptedStatus(GroupState region, ChildMonitor sites) {
-   ReplicaStatus.Builder status = ReplicaStatus.newBuilder().setLeader(true).setConnectedChildren(sites.getReports().size())
-       .addAllRecentRounds(region.getRecentRoundsList().reversed().stream().limit(1).toList()).setDetails(createRegional(region, sites));
-   trimRefusals(status, Tier.REGIONAL);
-   return status.build();
- }
+  /**
+   * Returns the fields that describe an adopted region's sites, with only its last round's
+   * refusals.
+   */
+  static ReplicaStatus createAdoptedStatus(GroupState region, ChildMonitor sites) {
+    ReplicaStatus.Builder status =
+        ReplicaStatus.newBuilder()
+            .setLeader(true)
+            .setConnectedChildren(sites.getReports().size())
+            .addAllRecentRounds(region.getRecentRoundsList().reversed().stream().limit(1).toList())
+            .setDetails(createRegional(region, sites));
+    trimRefusals(status, Tier.REGIONAL);
+    return status.build();
+  }
 
- private static StatusDetails.Builder createRegional(GroupState state, ChildMonitor children) {
+  private static StatusDetails.Builder createRegional(GroupState state, ChildMonitor children) {
     StatusDetails.Builder details = StatusDetails.newBuilder();
     Set<String> connectedIds = children.getReports().keySet();
     children

@@ -1,17 +1,15 @@
 package org.nareva.aggregator.health;
 
-import org.nareva.aggregator.rpc.Authorizer;
-import org.nareva.aggregator.state.Assignments;
-import org.nareva.aggregator.rounds.AdoptedRegions;
-
-
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.rounds.AdoptedRegions;
 import org.nareva.aggregator.rounds.ChildMonitor;
 import org.nareva.aggregator.rounds.TierRole;
+import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
+import org.nareva.aggregator.state.Assignments;
 import org.nareva.aggregator.state.OpeningPolicy;
 import org.nareva.aggregator.state.RoundHistory;
 import org.nareva.aggregator.state.Rounds;
@@ -44,11 +42,15 @@ public final class StatusHandlers {
   private final TierRole role;
   private final ChildMonitor children;
   private final AdoptedRegions adopted;
-private final HealthMonitor health;
+  private final HealthMonitor health;
 
   public StatusHandlers(
-      LocalReplica replica, TierRole role, ChildMonitor children, AdoptedRegions adopted, HealthMonitor health) {
- this.adopted = adopted;
+      LocalReplica replica,
+      TierRole role,
+      ChildMonitor children,
+      AdoptedRegions adopted,
+      HealthMonitor health) {
+    this.adopted = adopted;
     this.replica = replica;
     this.role = role;
     this.children = children;
@@ -56,7 +58,8 @@ private final HealthMonitor health;
   }
 
   public void bindMethods(MethodBinder binder, Authorizer authorizer) {
-    binder.bindUnary(AggregatorGrpc.getGetStatusMethod(), request -> getStatus(request, authorizer));
+    binder.bindUnary(
+        AggregatorGrpc.getGetStatusMethod(), request -> getStatus(request, authorizer));
   }
 
   private ReplicaStatus getStatus(StatusRequest request, Authorizer authorizer) {
@@ -71,16 +74,27 @@ private final HealthMonitor health;
       health.refreshSteps(getReportedSteps());
     }
     // A region's hosts look for each other's leaders.
- if (!isMonitor && !(caller.role() == Role.REGION && replica.tier == Tier.REGIONAL)) { var _ = authorizer.requireReader(); children.recordProbe(); }
- if (caller.role() == Role.SITE) {
-   Round round = replica.getRegionState(caller.group()).getRound();
-   return createLeaderStatus().setAssignmentRound(round.getNumber()).setAssignment(Assignments.abbreviate(round.getAssignment())).build();
- }
+    if (!isMonitor && !(caller.role() == Role.REGION && replica.tier == Tier.REGIONAL)) {
+      var _ = authorizer.requireReader();
+      children.recordProbe();
+    }
+    if (caller.role() == Role.SITE) {
+      Round round = replica.getRegionState(caller.group()).getRound();
+      return createLeaderStatus()
+          .setAssignmentRound(round.getNumber())
+          .setAssignment(Assignments.abbreviate(round.getAssignment()))
+          .build();
+    }
     if (isMonitor && request.getIncludeDetails()) {
       StatusDetails details = DetailsReport.createDetails(replica, role, children);
       ReplicaStatus.Builder status = createStatus().toBuilder().setDetails(details);
-      adopted.getMonitors().forEach((id, sites) -> status.putAdoptedRegions(id, DetailsReport.createAdoptedStatus(replica.getRegionState(id), sites)));
- if (caller.role() == Role.NATIONAL) {
+      adopted
+          .getMonitors()
+          .forEach(
+              (id, sites) ->
+                  status.putAdoptedRegions(
+                      id, DetailsReport.createAdoptedStatus(replica.getRegionState(id), sites)));
+      if (caller.role() == Role.NATIONAL) {
         DetailsReport.trimRefusals(status, replica.tier);
       }
       return status.build();
@@ -102,7 +116,7 @@ private final HealthMonitor health;
       }
 
       status.setUnservedPaidRounds(state.getUnservedPaidRounds());
- status.putAllStandbyIds(Assignments.getStandbyIds(round));
+      status.putAllStandbyIds(Assignments.getStandbyIds(round));
       status.setReady(status.getReady() && replica.recovery.hasConfirmedTerm());
       if (status.getLeader()) {
         role.addLeaderStatus(status);

@@ -1,22 +1,21 @@
 package org.nareva.aggregator.rounds;
 
-import com.google.common.collect.Sets;
-import org.nareva.aggregator.transfers.RunningSum;
-import org.nareva.aggregator.transfers.UploadChunkMarshaller;
-import org.nareva.aggregator.state.PolicyClock;
-import org.nareva.aggregator.rpc.MethodBinder;
-import org.nareva.aggregator.group.LocalReplica;
 import com.google.common.collect.Maps;
-import org.nareva.aggregator.transfers.Downloads;
+import com.google.common.collect.Sets;
 import java.util.HashSet;
-import org.nareva.transport.Callers;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.rpc.MethodBinder;
 import org.nareva.aggregator.state.Assignments;
-import java.util.Objects;
-
+import org.nareva.aggregator.state.PolicyClock;
+import org.nareva.aggregator.transfers.Downloads;
+import org.nareva.aggregator.transfers.RunningSum;
+import org.nareva.aggregator.transfers.UploadChunkMarshaller;
+import org.nareva.transport.Callers;
 
 /**
  * Keeps one {@link Aggregation} for each region that this leader serves as a standby. A national
@@ -31,7 +30,8 @@ public final class AdoptedRegions {
   private final Downloads downloads;
   private final Map<String, Adoption> adoptions = new ConcurrentHashMap<>();
 
-  public AdoptedRegions(LocalReplica replica, TierRole role, UploadChunkMarshaller marshaller, Downloads downloads) {
+  public AdoptedRegions(
+      LocalReplica replica, TierRole role, UploadChunkMarshaller marshaller, Downloads downloads) {
     this.replica = replica;
     this.role = role;
     this.marshaller = marshaller;
@@ -40,8 +40,11 @@ public final class AdoptedRegions {
 
   /** Returns the handlers of the adopted region to which the current call belongs. */
   public Optional<MethodBinder> findBinder() {
-    return adoptions.isEmpty() ? Optional.empty()
-        : OtherHosts.findSite(replica, Callers.getCaller()).map(site -> adoptions.get(site.group())).map(Adoption::binder);
+    return adoptions.isEmpty()
+        ? Optional.empty()
+        : OtherHosts.findSite(replica, Callers.getCaller())
+            .map(site -> adoptions.get(site.group()))
+            .map(Adoption::binder);
   }
 
   /** Returns the monitor of each adopted region's sites, by region id. */
@@ -55,14 +58,23 @@ public final class AdoptedRegions {
     }
     Set<String> requiredIds = new HashSet<>(Assignments.getActiveIds(replica.getState()));
     requiredIds.addAll(home.getSubscription().getNotice().getAdoptedRegionIdsList());
-    requiredIds.removeIf(id -> id.equals(replica.getRegionId()) || !replica.getRoster().isHost(replica.config.getSelf(), id));
+    requiredIds.removeIf(
+        id ->
+            id.equals(replica.getRegionId())
+                || !replica.getRoster().isHost(replica.config.getSelf(), id));
     requiredIds.forEach(id -> adoptions.computeIfAbsent(id, _ -> startAdoption(id, home)));
     // The last evaluation sends the sites their new assignment.
-    adoptions.values().forEach(adoption -> adoption.aggregation().evaluatePolicy(term, activeSinceNanos, clock, Set.of()));
+    adoptions
+        .values()
+        .forEach(
+            adoption ->
+                adoption.aggregation().evaluatePolicy(term, activeSinceNanos, clock, Set.of()));
     Set.copyOf(Sets.difference(adoptions.keySet(), requiredIds)).forEach(this::endAdoption);
   }
 
-  void endTerm() { Set.copyOf(adoptions.keySet()).forEach(this::endAdoption); }
+  void endTerm() {
+    Set.copyOf(adoptions.keySet()).forEach(this::endAdoption);
+  }
 
   private Adoption startAdoption(String regionId, RegionalRole home) {
     LocalReplica view = replica.createAdoptedView(regionId);

@@ -1,22 +1,21 @@
 package org.nareva.aggregator.rounds;
 
-import org.nareva.aggregator.state.Action;
 import com.google.common.collect.Sets;
-import org.nareva.aggregator.transfers.RunningSum;
-import org.nareva.aggregator.transfers.UploadChunkMarshaller;
-import org.nareva.aggregator.state.PolicyClock;
-import org.nareva.aggregator.rpc.MethodBinder;
-import org.nareva.aggregator.group.LocalReplica;
-import org.nareva.aggregator.transfers.TransferHandlers;
-import org.nareva.aggregator.unmasking.WarmUp;
-import org.nareva.aggregator.transfers.Downloads;
-import java.util.Set;
 import java.io.IOException;
-import org.nareva.aggregator.v1.Round;
-import org.nareva.aggregator.rpc.Authorizer;
-import org.nareva.aggregator.state.Liveness;
+import java.util.Set;
 import org.nareva.aggregator.group.AppliedState;
-
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.rpc.Authorizer;
+import org.nareva.aggregator.rpc.MethodBinder;
+import org.nareva.aggregator.state.Action;
+import org.nareva.aggregator.state.Liveness;
+import org.nareva.aggregator.state.PolicyClock;
+import org.nareva.aggregator.transfers.Downloads;
+import org.nareva.aggregator.transfers.RunningSum;
+import org.nareva.aggregator.transfers.TransferHandlers;
+import org.nareva.aggregator.transfers.UploadChunkMarshaller;
+import org.nareva.aggregator.unmasking.WarmUp;
+import org.nareva.aggregator.v1.Round;
 
 /**
  * Collects the rounds of one set of children: the national tier's regions, a region's own sites, or
@@ -49,14 +48,18 @@ public final class Aggregation {
     var binder = new MethodBinder();
     role.bindMethods(binder, authorizer);
     subscriptions.bindMethods(binder, authorizer);
-    new TransferHandlers(replica, authorizer, children, role, downloads).bindMethods(binder, marshaller);
+    new TransferHandlers(replica, authorizer, children, role, downloads)
+        .bindMethods(binder, marshaller);
     return binder;
   }
 
-  void startTerm() { role.setLeading(true); }
+  void startTerm() {
+    role.setLeading(true);
+  }
 
   /** Runs the actions that the policy requires now, and {@code extraActions}. */
-  void evaluatePolicy(long term, long activeSinceNanos, PolicyClock clock, Set<Action> extraActions) {
+  void evaluatePolicy(
+      long term, long activeSinceNanos, PolicyClock clock, Set<Action> extraActions) {
     AppliedState.TimedState timed = replica.getTimedState();
     Round round = timed.state().getRound();
     if (assignmentNumber != round.getAssignment().getNumber()) {
@@ -65,7 +68,8 @@ public final class Aggregation {
       runner.reconcile(extraActions);
     }
     Liveness liveness = children.classifyChildren(term, round, clock);
-    runner.reconcile(Sets.union(role.decide(timed, activeSinceNanos, liveness, clock), extraActions));
+    runner.reconcile(
+        Sets.union(role.decide(timed, activeSinceNanos, liveness, clock), extraActions));
     subscriptions.publishView(timed, clock);
   }
 

@@ -1,19 +1,13 @@
 package org.nareva.aggregator.rounds;
 
-import java.io.IOException;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.Set;
 import org.nareva.aggregator.AggregatorEvent;
-import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
-import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.PolicyClock;
-import org.nareva.aggregator.transfers.RunningSum;
-import org.nareva.aggregator.unmasking.WarmUp;
 
 /**
  * Evaluates the tier's policy after every event and at its next deadline, while this replica leads.
@@ -39,7 +33,7 @@ public final class LeaderLoop implements AutoCloseable {
     var heartbeats = new HeartbeatExchange(replica, timers);
     replica.applied.setHeartbeatAttachment(
         heartbeats::createAttachment, heartbeats::handleAttachment);
-    
+
     thread = Thread.ofPlatform().name("leader-loop").daemon().start(this::run);
   }
 
@@ -77,7 +71,7 @@ public final class LeaderLoop implements AutoCloseable {
         lastActiveNanos = clock.getNowNanos();
         try {
           own.evaluatePolicy(term, activeSinceNanos, clock, Set.of(startTerm));
- adopted.evaluatePolicies(term, activeSinceNanos, clock);
+          adopted.evaluatePolicies(term, activeSinceNanos, clock);
         } catch (RuntimeException e) {
           replica.listener.accept(new AggregatorEvent.StepFailed("Decide", e));
           Thread.sleep(RETRY_DELAY);
@@ -95,7 +89,7 @@ public final class LeaderLoop implements AutoCloseable {
       }
     } finally {
       adopted.endTerm();
- own.endTerm();
+      own.endTerm();
       timers.endTerm();
       timers.outages.recordOwnTerm(lastActiveNanos);
       replica.listener.accept(new AggregatorEvent.LeadershipChanged(false, term));

@@ -1,24 +1,16 @@
 package org.nareva.aggregator.rounds;
 
-import org.nareva.protocol.v1.ChildReport;
-import org.nareva.aggregator.state.AssignmentPolicy;
-import java.util.LinkedHashSet;
-import org.nareva.protocol.v1.HostNotice;
-import org.nareva.aggregator.v1.Command;
-import org.nareva.transport.Delegation;
-import java.util.concurrent.ConcurrentHashMap;
-import org.nareva.aggregator.state.Assignments;
-
-
 import io.grpc.BindableService;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.checkpoint.CheckpointClient;
 import org.nareva.aggregator.checkpoint.HolderConnections;
@@ -40,6 +32,8 @@ import org.nareva.aggregator.signing.SummarySignatures;
 import org.nareva.aggregator.signing.VersionSigner;
 import org.nareva.aggregator.spend.SpendRegistry;
 import org.nareva.aggregator.state.Action;
+import org.nareva.aggregator.state.AssignmentPolicy;
+import org.nareva.aggregator.state.Assignments;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.NationalPolicy;
@@ -55,6 +49,7 @@ import org.nareva.aggregator.unmasking.KeyHolders;
 import org.nareva.aggregator.unmasking.KeyUsageReporter;
 import org.nareva.aggregator.unmasking.ShareRelay;
 import org.nareva.aggregator.unmasking.VersionPublisher;
+import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.Summary;
@@ -71,7 +66,9 @@ import org.nareva.config.Roster;
 import org.nareva.documents.RoundSpec;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.HostNotice;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
@@ -81,6 +78,7 @@ import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBatchReply;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.SignedVersion;
+import org.nareva.transport.Delegation;
 
 /** The national tier: its children are regions, and it drives the key holders. */
 public final class NationalRole implements TierRole {
@@ -105,10 +103,11 @@ public final class NationalRole implements TierRole {
   private final HolderConnections holderConnections;
   private final Certifier certifier;
   private final RoundKeyMonitor keys;
- private final ChildMonitor children;
+  private final ChildMonitor children;
 
- /** By group id, in this term. */
- private final Map<String, AssignmentPolicy.Availability> availabilities = new ConcurrentHashMap<>();
+  /** By group id, in this term. */
+  private final Map<String, AssignmentPolicy.Availability> availabilities =
+      new ConcurrentHashMap<>();
 
   /** Only the leader loop uses these three. */
   private boolean wasRecovering;
@@ -124,7 +123,7 @@ public final class NationalRole implements TierRole {
   private @Nullable NationalTally nextTally;
 
   public NationalRole(LocalReplica replica, ChildMonitor children) throws IOException {
- this.children = children;
+    this.children = children;
     this.replica = replica;
     keyHolders = new KeyHolders(replica.config);
     watermarks = new NationalWatermarks(replica, keyHolders);
@@ -212,31 +211,43 @@ public final class NationalRole implements TierRole {
       throw new RefusedException(Reason.UNAUTHORIZED, caller.id() + " is not a regional replica");
     }
     String regionId = Delegation.findChildId().orElse(caller.group());
- if (!regionId.equals(caller.group()) && !replica.getRoster().isHost(caller, regionId)) {
-   throw new RefusedException(Reason.UNAUTHORIZED, caller.group() + " is no standby of the region that it names");
- }
- return regionId; }
+    if (!regionId.equals(caller.group()) && !replica.getRoster().isHost(caller, regionId)) {
+      throw new RefusedException(
+          Reason.UNAUTHORIZED, caller.group() + " is no standby of the region that it names");
+    }
+    return regionId;
+  }
 
- @Override
- public boolean isAssignee(String regionId, Member caller) {
-   return Assignments.getAssigneeId(regionId, Assignments.getAssignment(replica.getRound(), regionId)).equals(caller.group());
- }
+  @Override
+  public boolean isAssignee(String regionId, Member caller) {
+    return Assignments.getAssigneeId(
+            regionId, Assignments.getAssignment(replica.getRound(), regionId))
+        .equals(caller.group());
+  }
 
- @Override
- public void recordReport(String regionId, Member caller, ChildReport report) {
-   if (regionId.equals(caller.group())) {
-     AssignmentPolicy.Availability previous = availabilities.get(regionId);
-     AssignmentPolicy.Availability next = availabilities.compute(regionId, (_, last) -> AssignmentPolicy.recordReport(last, report, System.nanoTime()));
-     if (next != null && (previous == null || previous.sinceNanos() != next.sinceNanos() || !isAssignee(regionId, caller))) {
-       replica.applied.stateChanged.raise();
-     }
-   }
- }
+  @Override
+  public void recordReport(String regionId, Member caller, ChildReport report) {
+    if (regionId.equals(caller.group())) {
+      AssignmentPolicy.Availability previous = availabilities.get(regionId);
+      AssignmentPolicy.Availability next =
+          availabilities.compute(
+              regionId,
+              (_, last) -> AssignmentPolicy.recordReport(last, report, System.nanoTime()));
+      if (next != null
+          && (previous == null
+              || previous.sinceNanos() != next.sinceNanos()
+              || !isAssignee(regionId, caller))) {
+        replica.applied.stateChanged.raise();
+      }
+    }
+  }
 
- @Override
- public HostNotice createNotice(Member caller) {
-   return HostNotice.newBuilder().addAllAdoptedRegionIds(Assignments.listAdoptedIds(replica.getRound(), caller.group())).build();
- }
+  @Override
+  public HostNotice createNotice(Member caller) {
+    return HostNotice.newBuilder()
+        .addAllAdoptedRegionIds(Assignments.listAdoptedIds(replica.getRound(), caller.group()))
+        .build();
+  }
 
   @Override
   public List<Header> verifyOffer(String childId, Offer offer, RoundSpec spec) {
@@ -352,7 +363,8 @@ public final class NationalRole implements TierRole {
         new NationalPolicy.Inputs(
             roster,
             keyReport,
-            keys.reachesRegion(), Assignments.dropStaleReports(round, liveness),
+            keys.reachesRegion(),
+            Assignments.dropStaleReports(round, liveness),
             getOpenedAtNanos(timed),
             replica.recoveryGrace.adjustPhaseStart(inPhaseSinceNanos),
             clock);
@@ -364,16 +376,16 @@ public final class NationalRole implements TierRole {
               replica.isStorageUnavailable || replica.work.hasOverdueOperation());
     }
     Set<Action> actions = new LinkedHashSet<>(NationalPolicy.decide(timed.state(), inputs));
- List<Command> moves = AssignmentPolicy.decideMoves(round, inputs, availabilities);
- if (!moves.isEmpty()) {
-   // No list omits a region that is about to move, and its silence counts from the move.
-   actions.removeIf(Action.Propose.class::isInstance);
-   for (Command move : moves) {
-     children.recordActivity(move.getChildId());
-     actions.add(new Action.Propose(move));
-   }
- }
- return actions;
+    List<Command> moves = AssignmentPolicy.decideMoves(round, inputs, availabilities);
+    if (!moves.isEmpty()) {
+      // No list omits a region that is about to move, and its silence counts from the move.
+      actions.removeIf(Action.Propose.class::isInstance);
+      for (Command move : moves) {
+        children.recordActivity(move.getChildId());
+        actions.add(new Action.Propose(move));
+      }
+    }
+    return actions;
   }
 
   @Override
@@ -438,7 +450,8 @@ public final class NationalRole implements TierRole {
     lastConfirmedNanos = System.nanoTime();
     tally = null;
     deliveryOutage = new DeliveryOutage();
- availabilities.clear(); }
+    availabilities.clear();
+  }
 
   @Override
   public void recordOutage() {

@@ -1,25 +1,24 @@
 package org.nareva.aggregator.rounds;
 
-import java.util.List;
 import java.time.Duration;
-import org.nareva.aggregator.group.LocalReplica;
-import org.nareva.aggregator.copies.RegionClients;
-import org.slf4j.LoggerFactory;
-import org.nareva.protocol.RefusedException;
-import org.nareva.client.UnavailableException;
-import org.nareva.protocol.v1.SpendRecord;
-import java.util.Optional;
-import org.nareva.config.Roster;
-import org.nareva.protocol.v1.HandoverRequest;
-import org.nareva.config.Role;
-import org.slf4j.Logger;
-import org.nareva.protocol.v1.RegionHostsGrpc;
-import org.nareva.config.Member;
-import org.nareva.transport.Delegation;
-import org.nareva.client.GroupClient;
-import org.nareva.protocol.v1.SpendRequest;
 import java.util.ArrayList;
-
+import java.util.List;
+import java.util.Optional;
+import org.nareva.aggregator.copies.RegionClients;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.client.GroupClient;
+import org.nareva.client.UnavailableException;
+import org.nareva.config.Member;
+import org.nareva.config.Role;
+import org.nareva.config.Roster;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.HandoverRequest;
+import org.nareva.protocol.v1.RegionHostsGrpc;
+import org.nareva.protocol.v1.SpendRecord;
+import org.nareva.protocol.v1.SpendRequest;
+import org.nareva.transport.Delegation;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Calls the other groups that may serve one region. Thread-safe. */
 final class OtherHosts implements AutoCloseable {
@@ -50,8 +49,12 @@ final class OtherHosts implements AutoCloseable {
    */
   static Optional<Member> findSite(LocalReplica replica, Member caller) {
     Roster roster = replica.getRoster();
-    Optional<Member> site = caller.role() == Role.SITE ? Optional.of(caller)
-        : Delegation.findChildId().flatMap(roster::findMember).filter(named -> named.role() == Role.SITE && roster.isHost(caller, named.group()));
+    Optional<Member> site =
+        caller.role() == Role.SITE
+            ? Optional.of(caller)
+            : Delegation.findChildId()
+                .flatMap(roster::findMember)
+                .filter(named -> named.role() == Role.SITE && roster.isHost(caller, named.group()));
     return site.filter(found -> roster.isHost(replica.config.getSelf(), found.group()));
   }
 
@@ -64,22 +67,29 @@ final class OtherHosts implements AutoCloseable {
         try {
           GroupClient client = clients.getClient(groupId);
           if (client.reachesLeader(DISCOVERY_TIMEOUT)) {
-            var _ = client.callLeader(RegionHostsGrpc.getHandOverMethod(), request, HANDOVER_TIMEOUT);
+            var _ =
+                client.callLeader(RegionHostsGrpc.getHandOverMethod(), request, HANDOVER_TIMEOUT);
           }
         } catch (RefusedException | UnavailableException e) {
-          LOGGER.debug("{} did not hand over the payload of {}: {}", groupId, siteId, e.getMessage());
+          LOGGER.debug(
+              "{} did not hand over the payload of {}: {}", groupId, siteId, e.getMessage());
         }
       }
     }
   }
 
-  /** Returns each host's record of the site. That of a silent host is empty, and covers no round. */
+  /**
+   * Returns each host's record of the site. That of a silent host is empty, and covers no round.
+   */
   List<SpendRecord> fetchSpends(String siteId) throws InterruptedException {
     var request = SpendRequest.newBuilder().setSiteId(siteId).build();
     List<SpendRecord> records = new ArrayList<>();
     for (String groupId : listGroupIds()) {
       try {
-        records.add(clients.getClient(groupId).callLeader(RegionHostsGrpc.getGetHostedSpendMethod(), request, SPEND_TIMEOUT));
+        records.add(
+            clients
+                .getClient(groupId)
+                .callLeader(RegionHostsGrpc.getGetHostedSpendMethod(), request, SPEND_TIMEOUT));
       } catch (RefusedException | UnavailableException _) {
         records.add(SpendRecord.getDefaultInstance());
       }
@@ -88,9 +98,13 @@ final class OtherHosts implements AutoCloseable {
   }
 
   @Override
-  public void close() { clients.close(); }
+  public void close() {
+    clients.close();
+  }
 
   private List<String> listGroupIds() {
-    return replica.getRoster().getHostIds(replica.getRegionId()).stream().filter(id -> !id.equals(replica.config.getSelf().group())).toList();
+    return replica.getRoster().getHostIds(replica.getRegionId()).stream()
+        .filter(id -> !id.equals(replica.config.getSelf().group()))
+        .toList();
   }
 }

@@ -1,8 +1,5 @@
 package org.nareva.aggregator.rounds;
 
-import org.nareva.transport.Callers;
-
-
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,6 +21,7 @@ import org.nareva.protocol.v1.ReceiptBatch;
 import org.nareva.protocol.v1.ReceiptBatchReply;
 import org.nareva.replication.NotLeaderException;
 import org.nareva.replication.Watermarks;
+import org.nareva.transport.Callers;
 
 /** Has the national tier record a region's acceptances and watermark, in batches. Thread-safe. */
 final class ReceiptForwarder {
@@ -35,7 +33,7 @@ final class ReceiptForwarder {
   private final GroupClient national;
   private final Watermarks watermarks;
   private long round;
- private long assignmentNumber;
+  private long assignmentNumber;
   private @Nullable GroupCommit<String, String> commits;
 
   ReceiptForwarder(GroupClient national, Watermarks watermarks) {
@@ -44,14 +42,24 @@ final class ReceiptForwarder {
   }
 
   /** Completes once the site may get its receipt, or else with a {@link RefusedException}. */
-  synchronized CompletableFuture<?> forwardAcceptance(long number, long assignment, String siteId) { if (commits == null || round != number || assignmentNumber != assignment) { round = number; assignmentNumber = assignment;
-      commits = new GroupCommit<>(siteIds -> sendBatch(number, assignment, siteIds), _ -> 1, MAX_BATCH_SIZE);
+  synchronized CompletableFuture<?> forwardAcceptance(long number, long assignment, String siteId) {
+    if (commits == null || round != number || assignmentNumber != assignment) {
+      round = number;
+      assignmentNumber = assignment;
+      commits =
+          new GroupCommit<>(
+              siteIds -> sendBatch(number, assignment, siteIds), _ -> 1, MAX_BATCH_SIZE);
     }
     return commits.submit(siteId);
   }
 
-  private List<String> sendBatch(long number, long assignment, List<String> siteIds) throws InterruptedException {
-    var batch = ReceiptBatch.newBuilder().setRound(number).setAssignmentNumber(assignment).addAllSiteIds(siteIds);
+  private List<String> sendBatch(long number, long assignment, List<String> siteIds)
+      throws InterruptedException {
+    var batch =
+        ReceiptBatch.newBuilder()
+            .setRound(number)
+            .setAssignmentNumber(assignment)
+            .addAllSiteIds(siteIds);
     RegisterCall carrier =
         request ->
             national
@@ -77,7 +85,11 @@ final class ReceiptForwarder {
           Reason.NOT_FOUND, "the batch names a site outside region " + regionId);
     }
     String groupId = Callers.getCaller().group();
-replica.commit(Commands.forChild(batch.getRound(), regionId).setStandbyId(groupId.equals(regionId) ? "" : groupId).setRecordReceipts(batch).build());
+    replica.commit(
+        Commands.forChild(batch.getRound(), regionId)
+            .setStandbyId(groupId.equals(regionId) ? "" : groupId)
+            .setRecordReceipts(batch)
+            .build());
     return ReceiptBatchReply.newBuilder()
         .setRegister(NationalWatermarks.readRegister(replica, groupId))
         .build();

@@ -1,26 +1,25 @@
 package org.nareva.aggregator.rounds;
 
 import com.google.common.collect.Sets;
-import java.util.List;
-import org.nareva.aggregator.copies.CopyService;
-import java.time.Duration;
-import org.nareva.aggregator.state.PolicyClock;
-import org.nareva.aggregator.group.LocalReplica;
-import org.nareva.aggregator.transfers.RunningSum;
-import org.nareva.aggregator.http.VersionSource;
-import java.util.concurrent.locks.ReentrantLock;
-import org.nareva.protocol.v1.WatermarkRegistersGrpc;
-import org.nareva.aggregator.state.Action;
-import org.nareva.aggregator.watermarks.RegisterCall;
-import org.nareva.aggregator.state.Liveness;
-import org.nareva.aggregator.group.AppliedState;
-import org.nareva.aggregator.serving.FileSource;
-import org.nareva.aggregator.copies.VersionFileCopier;
-import java.util.Set;
-import java.io.IOException;
 import io.grpc.BindableService;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.locks.ReentrantLock;
+import org.nareva.aggregator.copies.CopyService;
+import org.nareva.aggregator.copies.VersionFileCopier;
+import org.nareva.aggregator.group.AppliedState;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.http.VersionSource;
+import org.nareva.aggregator.serving.FileSource;
+import org.nareva.aggregator.state.Action;
+import org.nareva.aggregator.state.Liveness;
+import org.nareva.aggregator.state.PolicyClock;
+import org.nareva.aggregator.transfers.RunningSum;
 import org.nareva.aggregator.versions.RegionalVersions;
-
+import org.nareva.aggregator.watermarks.RegisterCall;
+import org.nareva.protocol.v1.WatermarkRegistersGrpc;
 
 /** A regional group: the rounds of its own region, and its copies of the saved versions. */
 public final class RegionalRole extends RegionalRounds implements TierRole {
@@ -36,17 +35,24 @@ public final class RegionalRole extends RegionalRounds implements TierRole {
   public RegionalRole(LocalReplica replica, RunningSum sum, ChildMonitor children) {
     super(replica, sum, children, new ReentrantLock());
     this.replica = replica;
-    RegisterCall watermarkStore = request -> national.callLeader(WatermarkRegistersGrpc.getUpdateRegisterMethod(), request, WATERMARK_TIMEOUT);
+    RegisterCall watermarkStore =
+        request ->
+            national.callLeader(
+                WatermarkRegistersGrpc.getUpdateRegisterMethod(), request, WATERMARK_TIMEOUT);
     replica.group.getWatermarks().setStore(watermarkStore);
     copier = new VersionFileCopier(replica, national, () -> getSubscription().getView());
     versions = new RegionalVersions(replica, national);
   }
 
   @Override
-  public VersionSource getVersionSource() { return versions; }
+  public VersionSource getVersionSource() {
+    return versions;
+  }
 
   @Override
-  public FileSource openFileSource() throws IOException { return versions.openFileSource(); }
+  public FileSource openFileSource() throws IOException {
+    return versions.openFileSource();
+  }
 
   @Override
   public List<BindableService> getServices() {
@@ -54,8 +60,11 @@ public final class RegionalRole extends RegionalRounds implements TierRole {
   }
 
   @Override
-  public Set<Action> decide(AppliedState.TimedState timed, long activeSinceNanos, Liveness liveness, PolicyClock clock) {
-    return Sets.union(super.decide(timed, activeSinceNanos, liveness, clock), Set.of(new Action.CopyVersionFiles()));
+  public Set<Action> decide(
+      AppliedState.TimedState timed, long activeSinceNanos, Liveness liveness, PolicyClock clock) {
+    return Sets.union(
+        super.decide(timed, activeSinceNanos, liveness, clock),
+        Set.of(new Action.CopyVersionFiles()));
   }
 
   @Override
@@ -73,5 +82,7 @@ public final class RegionalRole extends RegionalRounds implements TierRole {
   }
 
   @Override
-  public void exchangeRosters(Duration timeout) throws InterruptedException { national.refreshRoster(timeout); }
+  public void exchangeRosters(Duration timeout) throws InterruptedException {
+    national.refreshRoster(timeout);
+  }
 }

@@ -1,15 +1,7 @@
 package org.nareva.aggregator.rounds;
 
-import org.nareva.aggregator.v1.GroupState;
-import org.nareva.protocol.v1.HostNotice;
-import org.nareva.transport.Delegation;
-import org.nareva.transport.Callers;
-import java.util.concurrent.locks.Lock;
-
-
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
-import io.grpc.BindableService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,14 +11,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.nareva.aggregator.copies.CopyService;
-import org.nareva.aggregator.copies.VersionFileCopier;
+import java.util.concurrent.locks.Lock;
 import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.group.LocalReplica;
-import org.nareva.aggregator.http.VersionSource;
 import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
-import org.nareva.aggregator.serving.FileSource;
 import org.nareva.aggregator.spend.HeaderForwarder;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Liveness;
@@ -40,10 +29,9 @@ import org.nareva.aggregator.transfers.RunningSum;
 import org.nareva.aggregator.unmasking.ShareForwarder;
 import org.nareva.aggregator.unmasking.SummarySender;
 import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.WastedRounds;
-import org.nareva.aggregator.versions.RegionalVersions;
-import org.nareva.aggregator.watermarks.RegisterCall;
 import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.client.RoundSubscription;
@@ -59,25 +47,24 @@ import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.HostNotice;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.SpendRecord;
-import org.nareva.protocol.v1.WatermarkRegistersGrpc;
 import org.nareva.replication.PayloadWriter;
 import org.nareva.storage.BlobId;
+import org.nareva.transport.Callers;
+import org.nareva.transport.Delegation;
 
 /**
  * The rounds of one region, the group's own or an adopted one. Its children are sites, and it is
  * itself a child of the national tier.
  */
 public class RegionalRounds implements RoundRole {
-  
 
   /** Below the timeout of the site's own call, which waits for the result. */
   private static final Duration SPEND_TIMEOUT = Duration.ofSeconds(15);
-
-  
 
   /** These attempts take about 10 s, in which a healthy peer takes over the leadership. */
   private static final int OPENING_FAILURE_LIMIT = 10;
@@ -87,8 +74,10 @@ public class RegionalRounds implements RoundRole {
   private final SummarySender summaries;
   private final OtherHosts otherHosts;
 
- /** Shared by all regions of the replica, since a second writer of a model supersedes the first. */
- final Lock modelLock;
+  /**
+   * Shared by all regions of the replica, since a second writer of a model supersedes the first.
+   */
+  final Lock modelLock;
 
   private final String regionId;
   final GroupClient national;
@@ -105,22 +94,32 @@ public class RegionalRounds implements RoundRole {
 
   private volatile HostNotice notice = HostNotice.getDefaultInstance();
 
-/** The last wasted round after which this replica has passed a trial upload. */
+  /** The last wasted round after which this replica has passed a trial upload. */
   private volatile long passedTrialRound;
 
-  RegionalRounds(LocalReplica replica, RunningSum sum, ChildMonitor children, Lock modelLock) { this.replica = replica; this.modelLock = modelLock;
+  RegionalRounds(LocalReplica replica, RunningSum sum, ChildMonitor children, Lock modelLock) {
+    this.replica = replica;
+    this.modelLock = modelLock;
 
-    regionId = replica.getRegionId(); national = new GroupClient(replica.config, Roster.NATIONAL_GROUP, replica.isAdopted() ? List.of(Delegation.createInterceptor(regionId)) : List.of());
+    regionId = replica.getRegionId();
+    national =
+        new GroupClient(
+            replica.config,
+            Roster.NATIONAL_GROUP,
+            replica.isAdopted() ? List.of(Delegation.createInterceptor(regionId)) : List.of());
     subscription = new RoundSubscription(replica.config, national, () -> {});
-    
+
     headers = new HeaderForwarder(batch -> national.recordHeaders(batch, SPEND_TIMEOUT));
-    
+
     receipts = new ReceiptForwarder(national, replica.group.getWatermarks());
     grants = new GrantHandler(replica, children, () -> subscription, () -> liveness);
     summaries = new SummarySender(replica, national, sum);
-    otherHosts = new OtherHosts(replica); }
+    otherHosts = new OtherHosts(replica);
+  }
 
- RoundSubscription getSubscription() { return subscription; }
+  RoundSubscription getSubscription() {
+    return subscription;
+  }
 
   @Override
   public void bindMethods(MethodBinder binder, Authorizer authorizer) {
@@ -129,25 +128,35 @@ public class RegionalRounds implements RoundRole {
         request -> grants.handleRequest(requireSite(authorizer), request));
     binder.bindUnary(
         AggregatorGrpc.getGetSpendMethod(),
-        request -> getSpend(requireSite(authorizer), request.getNonce())); }
+        request -> getSpend(requireSite(authorizer), request.getNonce()));
+  }
 
- /** A group that hands a payload over may only deliver in the site's name. */
- private static String requireSite(Authorizer authorizer) {
-   var _ = Callers.require(caller -> caller.role() == Role.SITE);
-   return authorizer.requireChildAtLeader();
- }
+  /** A group that hands a payload over may only deliver in the site's name. */
+  private static String requireSite(Authorizer authorizer) {
+    var _ = Callers.require(caller -> caller.role() == Role.SITE);
+    return authorizer.requireChildAtLeader();
+  }
 
   @Override
   public String getChildId(Member caller) {
-    Member site = OtherHosts.findSite(replica, caller).orElseThrow(() -> new RefusedException( Reason.UNAUTHORIZED, caller.id() + " is not a site of region " + regionId));
- if (!site.group().equals(regionId)) {
-   replica.requireLeader();
-   throw new RefusedException(Reason.ROUND_NOT_READY, "this group has not adopted " + site.group());
- }
- return site.id(); }
+    Member site =
+        OtherHosts.findSite(replica, caller)
+            .orElseThrow(
+                () ->
+                    new RefusedException(
+                        Reason.UNAUTHORIZED, caller.id() + " is not a site of region " + regionId));
+    if (!site.group().equals(regionId)) {
+      replica.requireLeader();
+      throw new RefusedException(
+          Reason.ROUND_NOT_READY, "this group has not adopted " + site.group());
+    }
+    return site.id();
+  }
 
- @Override
- public HostNotice createNotice(Member caller) { return notice; }
+  @Override
+  public HostNotice createNotice(Member caller) {
+    return notice;
+  }
 
   @Override
   public List<Header> verifyOffer(String childId, Offer offer, RoundSpec spec) {
@@ -172,8 +181,9 @@ public class RegionalRounds implements RoundRole {
   public void confirmAcceptance(long number, String childId) throws InterruptedException {
     try {
       Round round = replica.getRound();
- // A final list may have dropped the acceptance since. Then the national tier refuses it.
- LocalReplica.awaitResult(receipts.forwardAcceptance(number, round.getAssignment().getNumber(), childId));
+      // A final list may have dropped the acceptance since. Then the national tier refuses it.
+      LocalReplica.awaitResult(
+          receipts.forwardAcceptance(number, round.getAssignment().getNumber(), childId));
     } catch (RefusedException e) {
       // The national tier may have listed the site, and opened its next round.
       if (replica.getState().getRecentRoundsList().stream()
@@ -187,8 +197,9 @@ public class RegionalRounds implements RoundRole {
   private SpendRecord getSpend(String siteId, ByteString nonce) throws InterruptedException {
     SpendRecord record = fetchNationalSpend(siteId, nonce);
     GroupState state = replica.readLinearizable();
- List<SpendRecord> hostRecords = SpendRecords.needsOtherHosts(state, record) ? otherHosts.fetchSpends(siteId) : List.of();
- return SpendRecords.mergeRegional(state, siteId, record, hostRecords);
+    List<SpendRecord> hostRecords =
+        SpendRecords.needsOtherHosts(state, record) ? otherHosts.fetchSpends(siteId) : List.of();
+    return SpendRecords.mergeRegional(state, siteId, record, hostRecords);
   }
 
   private void checkReceipts(Action.CheckReceipts check) throws InterruptedException {
@@ -252,11 +263,13 @@ public class RegionalRounds implements RoundRole {
     ChildReport fullReport = RegionalPolicy.createReport(round, inputs);
     ChildReport report =
         liveness.reports().isEmpty()
-                || replica.isAdopted() || replica.hasCheckedDisks()
+                || replica.isAdopted()
+                || replica.hasCheckedDisks()
                 || !StoragePolicy.isBeforeSpec(round)
             ? fullReport
             : RegionalPolicy.deferCheckIn(fullReport);
-    boolean hasBlockedDisk = replica.work.hasOverdueOperation() || replica.home.isStorageUnavailable;
+    boolean hasBlockedDisk =
+        replica.work.hasOverdueOperation() || replica.home.isStorageUnavailable;
     Optional<Action.UploadTrial> trial =
         RegionalPolicy.findDueTrial(round, passedTrialRound)
             .filter(_ -> !Rounds.isInProgress(round));
@@ -266,10 +279,13 @@ public class RegionalRounds implements RoundRole {
         _ ->
             (canOpen ? report : RegionalPolicy.withdrawCheckIn(report))
                 .toBuilder().setHasBlockedDisk(hasBlockedDisk).setHasWithdrawn(!canOpen));
- // A group that cannot commit a move still has to send its sites away.
- boolean isDetached = clock.hasElapsed(subscription.getAnsweredAtNanos(), Schedule.SEARCH_DELAY)
-     || (!canOpen && inputs.nationalView().getAssignment().getNumber() != round.getAssignment().getNumber());
- notice = HostNotice.newBuilder().setIsDetached(isDetached).build();
+    // A group that cannot commit a move still has to send its sites away.
+    boolean isDetached =
+        clock.hasElapsed(subscription.getAnsweredAtNanos(), Schedule.SEARCH_DELAY)
+            || (!canOpen
+                && inputs.nationalView().getAssignment().getNumber()
+                    != round.getAssignment().getNumber());
+    notice = HostNotice.newBuilder().setIsDetached(isDetached).build();
     Set<Action> actions =
         Sets.union(
             RegionalPolicy.decide(round, inputs),
@@ -289,19 +305,26 @@ public class RegionalRounds implements RoundRole {
       case Action.CheckReceipts check -> checkReceipts(check);
       case Action.ForwardShares forwarding ->
           new ShareForwarder(replica, national, forwarding.round()).run();
-      case Action.CopyVersionFiles _ -> throw new IllegalArgumentException("only RegionalRole copies files");
- case Action.RequestHandover request -> otherHosts.requestHandover(request.round(), request.siteId());
+      case Action.CopyVersionFiles _ ->
+          throw new IllegalArgumentException("only RegionalRole copies files");
+      case Action.RequestHandover request ->
+          otherHosts.requestHandover(request.round(), request.siteId());
       case Action.DeliverSummary delivery -> summaries.deliverSummary(delivery.round());
       case Action.UploadTrial trial -> uploadTrials(trial.wasted());
     }
   }
 
-  public void close() { otherHosts.close(); national.close(); }
+  public void close() {
+    otherHosts.close();
+    national.close();
+  }
 
   private RegionalPolicy.Inputs getInputs() {
     return new RegionalPolicy.Inputs(
         replica.getRoster(),
-        regionId, replica.config.getSelf().group(), subscription.getView(),
+        regionId,
+        replica.config.getSelf().group(),
+        subscription.getView(),
         subscription.isLate(),
         subscription.getDirective(),
         liveness);
@@ -323,7 +346,7 @@ public class RegionalRounds implements RoundRole {
     BlobRef model = fetch.model();
     BlobId id = Blobs.toId(model);
     modelLock.lockInterruptibly();
-try (PayloadWriter writer = replica.getPayloads().openWriter(id)) {
+    try (PayloadWriter writer = replica.getPayloads().openWriter(id)) {
       if (writer.getOffset() < id.size()) {
         national.download(model, writer.getOffset(), writer::write);
       }
@@ -337,7 +360,9 @@ try (PayloadWriter writer = replica.getPayloads().openWriter(id)) {
     } catch (IOException e) {
       openingFailureCount.incrementAndGet();
       throw e;
-    } finally { modelLock.unlock(); replica.applied.stateChanged.raise();
+    } finally {
+      modelLock.unlock();
+      replica.applied.stateChanged.raise();
     }
   }
 }

@@ -1,33 +1,35 @@
 package org.nareva.aggregator.rounds;
 
-import org.nareva.protocol.v1.Offer;
-import org.nareva.protocol.v1.Header;
-import org.nareva.aggregator.state.Rounds;
-import java.util.List;
-import java.time.Duration;
-import org.nareva.aggregator.state.PolicyClock;
-import java.util.Map;
-import org.nareva.protocol.v1.ShareBundle;
-import org.nareva.aggregator.v1.Round;
-import org.nareva.protocol.v1.ChildReport;
-import org.nareva.documents.RoundSpec;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import org.nareva.aggregator.state.Action;
-import org.nareva.aggregator.v1.GroupState;
-import org.nareva.protocol.v1.RoundView;
-import org.nareva.aggregator.rpc.MethodBinder;
-import org.nareva.protocol.v1.HostNotice;
-import org.nareva.protocol.v1.RoundDirective;
-import org.nareva.aggregator.state.Liveness;
-import org.nareva.aggregator.group.AppliedState;
-import org.nareva.config.Member;
-import java.util.Set;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.rpc.Authorizer;
+import org.nareva.aggregator.rpc.MethodBinder;
+import org.nareva.aggregator.state.Action;
+import org.nareva.aggregator.state.Liveness;
+import org.nareva.aggregator.state.PolicyClock;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.config.Member;
+import org.nareva.documents.RoundSpec;
+import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.HostNotice;
+import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.RoundDirective;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.ShareBundle;
 
-
-/** How a tier collects the rounds of one set of children. The rest of an {@link Aggregation} is shared. */
+/**
+ * How a tier collects the rounds of one set of children. The rest of an {@link Aggregation} is
+ * shared.
+ */
 public interface RoundRole {
   /** Binds the methods of the {@code Aggregator} service that differ between the tiers. */
   void bindMethods(MethodBinder binder, Authorizer authorizer);
@@ -93,7 +95,9 @@ public interface RoundRole {
   void perform(Action action) throws IOException, InterruptedException;
 
   /** Returns whether {@code caller}, which may speak for the child, is the one that does so now. */
-  default boolean isAssignee(String childId, Member caller) { return true; }
+  default boolean isAssignee(String childId, Member caller) {
+    return true;
+  }
 
   /** Receives each report, also from a group that is not the child's assignee. */
   default void recordReport(String childId, Member caller, ChildReport report) {}

@@ -1,11 +1,5 @@
 package org.nareva.aggregator.rounds;
 
-import org.nareva.config.Member;
-import org.nareva.protocol.v1.HostNotice;
-import org.nareva.config.Role;
-import org.nareva.aggregator.state.Assignments;
-
-
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
@@ -19,14 +13,18 @@ import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
+import org.nareva.aggregator.state.Assignments;
 import org.nareva.aggregator.state.LostReceipts;
 import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.config.Member;
+import org.nareva.config.Role;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.HostNotice;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundDirective;
@@ -92,8 +90,8 @@ public final class Subscriptions {
   }
 
   private Stream openStream(String childId, ServerCallStreamObserver<RoundView> response) {
- // A group that hands a site's payload over must not report in its name.
- var _ = Callers.require(caller -> replica.tier == Tier.NATIONAL || caller.role() == Role.SITE);
+    // A group that hands a site's payload over must not report in its name.
+    var _ = Callers.require(caller -> replica.tier == Tier.NATIONAL || caller.role() == Role.SITE);
     var stream = new Stream(Callers.getCaller(), childId, response);
     // With a handler, writing to a cancelled call is a no-op instead of an exception.
     response.setOnCancelHandler(() -> {});
@@ -108,7 +106,7 @@ public final class Subscriptions {
 
   private final class Stream implements StreamObserver<ChildReport> {
     final Member member;
- final String key;
+    final String key;
     final String childId;
     final long openedAtNanos = System.nanoTime();
     final long rosterVersion = replica.getRoster().getVersion();
@@ -118,8 +116,8 @@ public final class Subscriptions {
     private long sentSpecRound;
 
     private long sentLostRound;
- private long sentAssignmentNumber;
- private HostNotice sentNotice = HostNotice.getDefaultInstance();
+    private long sentAssignmentNumber;
+    private HostNotice sentNotice = HostNotice.getDefaultInstance();
     private long ageRound;
     private long roundOpenedAtNanos = openedAtNanos;
     private boolean ended;
@@ -132,7 +130,7 @@ public final class Subscriptions {
 
     Stream(Member member, String childId, ServerCallStreamObserver<RoundView> response) {
       this.member = member;
- key = member.id() + "/" + childId;
+      key = member.id() + "/" + childId;
       this.childId = childId;
       this.response = response;
     }
@@ -145,7 +143,9 @@ public final class Subscriptions {
         end(Reason.NOT_LEADER, "the leadership has ended");
       } else if (!ended) {
         role.recordReport(childId, member, report);
- if (isAssignee()) { children.recordReport(replica.group.getTerm(), childId, report); }
+        if (isAssignee()) {
+          children.recordReport(replica.group.getTerm(), childId, report);
+        }
         reportSentAtNanos = report.getSentAtNanos();
         reportReceivedAtNanos = System.nanoTime();
         sendAcknowledgement(createDirective(getContactAges()));
@@ -156,9 +156,11 @@ public final class Subscriptions {
     synchronized void sendChangedDirective(Map<String, Duration> contactAges) {
       RoundDirective sent = sentDirective;
       Optional<RoundDirective> next = createDirective(contactAges);
- if (sent != null && !ended && !role.createNotice(member).equals(sentNotice)) {
-   sendAcknowledgement(next);
- } else if (sent != null && !ended && next.isPresent()
+      if (sent != null && !ended && !role.createNotice(member).equals(sentNotice)) {
+        sendAcknowledgement(next);
+      } else if (sent != null
+          && !ended
+          && next.isPresent()
           && (next.get().getSealRule() != sent.getSealRule()
               || next.get().getRound() != sent.getRound()
               || !next.get().getDenial().equals(sent.getDenial()))) {
@@ -166,13 +168,15 @@ public final class Subscriptions {
       }
     }
 
-    private boolean isAssignee() { return role.isAssignee(childId, member); }
+    private boolean isAssignee() {
+      return role.isAssignee(childId, member);
+    }
 
- private Optional<RoundDirective> createDirective(Map<String, Duration> contactAges) {
-   return role.createDirective(childId, contactAges).filter(_ -> isAssignee());
- }
+    private Optional<RoundDirective> createDirective(Map<String, Duration> contactAges) {
+      return role.createDirective(childId, contactAges).filter(_ -> isAssignee());
+    }
 
- /** A lease counts from the report, so that no delay on its way can extend it. */
+    /** A lease counts from the report, so that no delay on its way can extend it. */
     private void sendAcknowledgement(Optional<RoundDirective> directive) {
       if (!response.isReady()) {
         return;
@@ -193,8 +197,10 @@ public final class Subscriptions {
             .setLeaseMillis(view.getDirective().getLeaseMillis() + reportAgeMillis);
       }
       sentNotice = role.createNotice(member);
- if (!sentNotice.equals(HostNotice.getDefaultInstance())) { view.setNotice(sentNotice); }
- sentDirective = view.getDirective();
+      if (!sentNotice.equals(HostNotice.getDefaultInstance())) {
+        view.setNotice(sentNotice);
+      }
+      sentDirective = view.getDirective();
       response.onNext(view.build());
     }
 
@@ -219,8 +225,14 @@ public final class Subscriptions {
               && (round.getPhase() != Phase.PHASE_COLLECTING
                   || role.mayOfferSpec(round, childId, openedAtNanos));
       long lostRound = LostReceipts.getLastLostRound(timed.state());
-      long assignmentNumber = (replica.tier == Tier.NATIONAL ? Assignments.getAssignment(round, childId) : round.getAssignment()).getNumber();
- boolean isSent = !sendsSpec && sentAssignmentNumber == assignmentNumber
+      long assignmentNumber =
+          (replica.tier == Tier.NATIONAL
+                  ? Assignments.getAssignment(round, childId)
+                  : round.getAssignment())
+              .getNumber();
+      boolean isSent =
+          !sendsSpec
+              && sentAssignmentNumber == assignmentNumber
               && sentLostRound == lostRound
               && sentRound == round.getNumber()
               && sentPhase == round.getPhase();
@@ -232,7 +244,7 @@ public final class Subscriptions {
       response.onNext((sendsSpec ? view : view.clearSpec()).build());
       sentRound = round.getNumber();
       sentLostRound = lostRound;
- sentAssignmentNumber = assignmentNumber;
+      sentAssignmentNumber = assignmentNumber;
       sentPhase = round.getPhase();
       sentSpecRound = sendsSpec ? sentRound : sentSpecRound;
     }
@@ -246,7 +258,8 @@ public final class Subscriptions {
         ended = true;
         response.onError(Refusals.toStatusException(new RefusedException(reason, detail)));
         streams.remove(key, this);
-        if (streams.values().stream().noneMatch(other -> other.childId.equals(childId) && other.isAssignee())) {
+        if (streams.values().stream()
+            .noneMatch(other -> other.childId.equals(childId) && other.isAssignee())) {
           children.recordDisconnection(childId);
         }
       }

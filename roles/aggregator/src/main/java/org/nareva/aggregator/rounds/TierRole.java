@@ -4,37 +4,19 @@ import io.grpc.BindableService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.http.VersionSource;
-import org.nareva.aggregator.rpc.Authorizer;
-import org.nareva.aggregator.rpc.MethodBinder;
 import org.nareva.aggregator.serving.FileSource;
-import org.nareva.aggregator.state.Action;
-import org.nareva.aggregator.state.Liveness;
-import org.nareva.aggregator.state.PolicyClock;
-import org.nareva.aggregator.state.Rounds;
-import org.nareva.aggregator.v1.GroupState;
-import org.nareva.aggregator.v1.Round;
-import org.nareva.config.Member;
-import org.nareva.documents.RoundSpec;
-import org.nareva.protocol.v1.Header;
-import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.ReplicaStatus;
-import org.nareva.protocol.v1.RoundDirective;
-import org.nareva.protocol.v1.RoundView;
-import org.nareva.protocol.v1.ShareBundle;
 
-/** What differs between the tiers for a group as a whole, and for the rounds of its own children. */
+/**
+ * What differs between the tiers for a group as a whole, and for the rounds of its own children.
+ */
 public interface TierRole extends RoundRole, AutoCloseable {
   VersionSource getVersionSource();
 
   /** Returns the gRPC services that this tier offers besides {@code Aggregator}. */
   List<BindableService> getServices();
-
 
   /** Returns whether the national leader, or else 5 key holders, answer. Runs on followers too. */
   boolean reachesUpstream(Duration timeout) throws InterruptedException;

@@ -1,11 +1,5 @@
 package org.nareva.aggregator.rpc;
 
-import java.util.HashSet;
-import java.util.Optional;
-import java.util.Set;
-import java.util.function.Supplier;
-
-
 import io.grpc.BindableService;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCallHandler;
@@ -15,7 +9,11 @@ import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.AggregatorGrpc;
@@ -40,14 +38,14 @@ public final class MethodBinder implements BindableService {
 
   private final Set<String> boundNames = new HashSet<>();
 
- public MethodBinder() {
+  public MethodBinder() {
     AggregatorGrpc.getServiceDescriptor().getMethods().forEach(this::bindRefusal);
- boundNames.clear();
+    boundNames.clear();
   }
 
   public <Q, R> void bindMethod(MethodDescriptor<Q, R> method, ServerCallHandler<Q, R> handler) {
     boundNames.add(method.getFullMethodName());
-methods.put(method.getFullMethodName(), ServerMethodDefinition.create(method, handler));
+    methods.put(method.getFullMethodName(), ServerMethodDefinition.create(method, handler));
   }
 
   public <Q, R> void bindUnary(MethodDescriptor<Q, R> method, UnaryHandler<Q, R> handler) {
@@ -65,19 +63,26 @@ methods.put(method.getFullMethodName(), ServerMethodDefinition.create(method, ha
   }
 
   /** Passes each call that {@code selector} gives another binder to that binder's handler. */
- public void routeCalls(Supplier<Optional<MethodBinder>> selector) {
-   methods.replaceAll((_, own) -> routeMethod(own, selector));
- }
+  public void routeCalls(Supplier<Optional<MethodBinder>> selector) {
+    methods.replaceAll((_, own) -> routeMethod(own, selector));
+  }
 
- @SuppressWarnings("unchecked") // A method's name determines its types.
- private static <Q, R> ServerMethodDefinition<Q, R> routeMethod(ServerMethodDefinition<Q, R> own, Supplier<Optional<MethodBinder>> selector) {
-   String name = own.getMethodDescriptor().getFullMethodName();
-   return own.withServerCallHandler((call, headers) ->
-       selector.get().filter(other -> other.boundNames.contains(name)).map(other -> (ServerMethodDefinition<Q, R>) other.methods.get(name)).orElse(own)
-           .getServerCallHandler().startCall(call, headers));
- }
+  @SuppressWarnings("unchecked") // A method's name determines its types.
+  private static <Q, R> ServerMethodDefinition<Q, R> routeMethod(
+      ServerMethodDefinition<Q, R> own, Supplier<Optional<MethodBinder>> selector) {
+    String name = own.getMethodDescriptor().getFullMethodName();
+    return own.withServerCallHandler(
+        (call, headers) ->
+            selector
+                .get()
+                .filter(other -> other.boundNames.contains(name))
+                .map(other -> (ServerMethodDefinition<Q, R>) other.methods.get(name))
+                .orElse(own)
+                .getServerCallHandler()
+                .startCall(call, headers));
+  }
 
- private <Q, R> void bindRefusal(MethodDescriptor<Q, R> method) {
+  private <Q, R> void bindRefusal(MethodDescriptor<Q, R> method) {
     bindMethod(
         method,
         (_, _) -> {

@@ -3,7 +3,6 @@ package org.nareva.aggregator.signing;
 import com.google.protobuf.ByteString;
 import org.nareva.aggregator.v1.Summary;
 import org.nareva.config.Identity;
-import org.nareva.config.Role;
 import org.nareva.config.Roster;
 import org.nareva.documents.RoundSpec;
 import org.nareva.protocol.RefusedException;

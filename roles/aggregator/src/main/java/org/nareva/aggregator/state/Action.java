@@ -34,9 +34,9 @@ public sealed interface Action {
   record DeliverSummary(long round) implements Regional {}
 
   /** Asks the region's other hosts for the payload of a required site that is not connected. */
- record RequestHandover(long round, String siteId) implements Regional {}
+  record RequestHandover(long round, String siteId) implements Regional {}
 
- /** Repeats a trial upload of the size of the last wasted summary, until one passes. */
+  /** Repeats a trial upload of the size of the last wasted summary, until one passes. */
   record UploadTrial(WastedRounds wasted) implements Regional {}
 
   /** Keeps copying the files of the versions that are assigned to the region. */

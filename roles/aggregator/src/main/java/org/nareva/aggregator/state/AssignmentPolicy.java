@@ -1,23 +1,22 @@
 package org.nareva.aggregator.state;
 
-import org.nareva.protocol.v1.Phase;
-import java.util.Map;
-import org.nareva.config.Roster;
-import java.util.Comparator;
-import java.util.Collections;
-import org.nareva.aggregator.v1.Command;
-import org.nareva.aggregator.v1.Child;
+import com.google.common.collect.Comparators;
+import java.time.Duration;
 import java.util.ArrayList;
-import org.nareva.aggregator.v1.Round;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import java.time.Duration;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.config.Roster;
 import org.nareva.protocol.v1.ChildReport;
-import com.google.common.collect.Comparators;
-import java.util.Objects;
+import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.RegionProgress;
-import java.util.List;
-
 
 /** Decides when the national leader moves a region. It affects progress only, never safety. */
 public final class AssignmentPolicy {
@@ -47,7 +46,8 @@ public final class AssignmentPolicy {
   /** By region, including the moves that are already decided. */
   private final Map<String, String> standbyIds;
 
-  private AssignmentPolicy(Round round, NationalPolicy.Inputs inputs, Map<String, Availability> groups) {
+  private AssignmentPolicy(
+      Round round, NationalPolicy.Inputs inputs, Map<String, Availability> groups) {
     this.round = round;
     this.groups = groups;
     roster = inputs.roster();
@@ -57,12 +57,14 @@ public final class AssignmentPolicy {
   }
 
   /** Returns a group's availability after {@code report}, or null if it has had none. */
-  public static @Nullable Availability recordReport(@Nullable Availability previous, ChildReport report, long nowNanos) {
+  public static @Nullable Availability recordReport(
+      @Nullable Availability previous, ChildReport report, long nowNanos) {
     if (report.getHasWithdrawn()) {
       return previous;
     }
     boolean isUnbroken = previous != null && previous.isCurrent(nowNanos);
-    return new Availability(isUnbroken ? Objects.requireNonNull(previous).sinceNanos() : nowNanos, nowNanos, report);
+    return new Availability(
+        isUnbroken ? Objects.requireNonNull(previous).sinceNanos() : nowNanos, nowNanos, report);
   }
 
   /**
@@ -70,15 +72,19 @@ public final class AssignmentPolicy {
    *
    * @param groups by group id, as this leader has heard them
    */
-  public static List<Command> decideMoves(Round round, NationalPolicy.Inputs inputs, Map<String, Availability> groups) {
+  public static List<Command> decideMoves(
+      Round round, NationalPolicy.Inputs inputs, Map<String, Availability> groups) {
     if (round.getNumber() == 1 && round.getPhase() == Phase.PHASE_OPEN) {
       return List.of();
     }
     var policy = new AssignmentPolicy(round, inputs, groups);
     List<Command> moves = new ArrayList<>();
     for (Child region : round.getChildrenList()) {
-      if (AssignmentTransitions.isMovable(round, region) && !inputs.roster().getSites(region.getId()).isEmpty()) {
-        policy.selectTarget(region).ifPresent(groupId -> moves.add(policy.createMove(region, groupId)));
+      if (AssignmentTransitions.isMovable(round, region)
+          && !inputs.roster().getSites(region.getId()).isEmpty()) {
+        policy
+            .selectTarget(region)
+            .ifPresent(groupId -> moves.add(policy.createMove(region, groupId)));
       }
     }
     return moves;
@@ -87,19 +93,28 @@ public final class AssignmentPolicy {
   private Command createMove(Child region, String groupId) {
     String standbyId = groupId.equals(region.getId()) ? "" : groupId;
     standbyIds.put(region.getId(), standbyId);
-    return Commands.forChild(round.getNumber(), region.getId()).setAssignmentNumber(region.getAssignment().getNumber()).setMoveTo(standbyId).build();
+    return Commands.forChild(round.getNumber(), region.getId())
+        .setAssignmentNumber(region.getAssignment().getNumber())
+        .setMoveTo(standbyId)
+        .build();
   }
 
   /** Prefers the region's own group, then the first standby with the fewest adopted regions. */
   private Optional<String> selectTarget(Child region) {
     String assigneeId = Assignments.getAssigneeId(region.getId(), region.getAssignment());
     List<String> hostIds = roster.getHostIds(region.getId());
-    if (!hostIds.contains(assigneeId) || (!assigneeId.equals(region.getId()) && mayReturn(region))) {
+    if (!hostIds.contains(assigneeId)
+        || (!assigneeId.equals(region.getId()) && mayReturn(region))) {
       return Optional.of(region.getId());
     }
     return hostIds.stream()
         .filter(id -> !id.equals(assigneeId) && mayReplace(groups.get(id), groups.get(assigneeId)))
-        .sorted(Comparator.comparingInt(id -> id.equals(region.getId()) ? -1 : Collections.frequency(standbyIds.values(), id)))
+        .sorted(
+            Comparator.comparingInt(
+                id ->
+                    id.equals(region.getId())
+                        ? -1
+                        : Collections.frequency(standbyIds.values(), id)))
         .findFirst();
   }
 
@@ -111,9 +126,13 @@ public final class AssignmentPolicy {
     if (target == null || !target.isCurrent(clock.getNowNanos())) {
       return false;
     }
-    long startNanos = target.sinceNanos() + (assignee == null ? 0 : Math.max(0, assignee.lastNanos() - target.sinceNanos()));
+    long startNanos =
+        target.sinceNanos()
+            + (assignee == null ? 0 : Math.max(0, assignee.lastNanos() - target.sinceNanos()));
     Duration siteTimeout = roster.getSettings().schedule().siteTimeout();
-    return clock.hasElapsed(startNanos, siteTimeout == null ? MOVE_TIMEOUT : Comparators.max(siteTimeout, MOVE_TIMEOUT));
+    return clock.hasElapsed(
+        startNanos,
+        siteTimeout == null ? MOVE_TIMEOUT : Comparators.max(siteTimeout, MOVE_TIMEOUT));
   }
 
   /** In a round, a return repeats the uploads, so it happens only if the standby lacks 8 sites. */
@@ -127,6 +146,8 @@ public final class AssignmentPolicy {
       return false;
     }
     RegionProgress progress = regions.getReport(region.getId()).getProgress();
-    return !Rounds.isInProgress(round) || progress.getRound() != round.getNumber() || progress.getLiveSiteCount() < Roster.MIN_REGION_SITES;
+    return !Rounds.isInProgress(round)
+        || progress.getRound() != round.getNumber()
+        || progress.getLiveSiteCount() < Roster.MIN_REGION_SITES;
   }
 }

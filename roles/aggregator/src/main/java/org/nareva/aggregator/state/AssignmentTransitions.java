@@ -1,20 +1,19 @@
 package org.nareva.aggregator.state;
 
-import java.util.Set;
-import org.nareva.protocol.v1.Phase;
 import com.google.common.collect.Lists;
-import org.nareva.protocol.RefusedException;
-import org.nareva.aggregator.v1.Command;
-import org.nareva.documents.SiteHeader;
-import org.nareva.protocol.v1.Assignment;
-import org.nareva.aggregator.v1.Open;
-import org.nareva.protocol.v1.Reason;
-import org.nareva.protocol.v1.Header;
+import java.util.Set;
 import org.nareva.aggregator.v1.Child;
-import org.nareva.aggregator.v1.Round;
-import org.nareva.aggregator.v1.Reassignment;
+import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
-
+import org.nareva.aggregator.v1.Open;
+import org.nareva.aggregator.v1.Reassignment;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.documents.SiteHeader;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Assignment;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Reason;
 
 /**
  * Moves a region between groups. verification/standby.cpp checks the rules.
@@ -44,16 +43,22 @@ final class AssignmentTransitions {
           case RECORD_RECEIPTS -> command.getRecordReceipts().getAssignmentNumber();
           default -> command.getAssignmentNumber();
         };
-    Assignment current = tier == Tier.NATIONAL ? Assignments.getAssignment(round, command.getChildId()) : round.getAssignment();
+    Assignment current =
+        tier == Tier.NATIONAL
+            ? Assignments.getAssignment(round, command.getChildId())
+            : round.getAssignment();
     if (number != current.getNumber()) {
       throw new RefusedException(
-          Reason.ROUND_NOT_READY, "the request has assignment %d, but the region has assignment %d".formatted(number, current.getNumber()));
+          Reason.ROUND_NOT_READY,
+          "the request has assignment %d, but the region has assignment %d"
+              .formatted(number, current.getNumber()));
     }
   }
 
   /** National tier: a region moves between rounds, or while the round awaits it. */
   static boolean isMovable(Round round, Child region) {
-    return !Rounds.isInProgress(round) || (round.getPhase() != Phase.PHASE_SEALED && Rounds.isUndecided(region));
+    return !Rounds.isInProgress(round)
+        || (round.getPhase() != Phase.PHASE_SEALED && Rounds.isUndecided(region));
   }
 
   static GroupState moveRegion(GroupState state, Command command) {
@@ -61,15 +66,21 @@ final class AssignmentTransitions {
     Rounds.requirePhase(round, command.getRound(), Phase.PHASE_OPEN, Phase.PHASE_ENDED);
     Child region = Rounds.getChild(round, command.getChildId());
     if (!isMovable(round, region)) {
-      throw new RefusedException(Reason.ROUND_CLOSED, "round %d no longer awaits %s".formatted(round.getNumber(), region.getId()));
+      throw new RefusedException(
+          Reason.ROUND_CLOSED,
+          "round %d no longer awaits %s".formatted(round.getNumber(), region.getId()));
     }
-    Assignment.Builder next = Assignment.newBuilder().setNumber(region.getAssignment().getNumber() + 1).setStandbyId(command.getMoveTo());
+    Assignment.Builder next =
+        Assignment.newBuilder()
+            .setNumber(region.getAssignment().getNumber() + 1)
+            .setStandbyId(command.getMoveTo());
     if (!StoragePolicy.isBeforeSpec(round)) {
       next.setIsAfterSpec(true)
           .setIsListFinal(region.hasOffer())
           .addAllRequiredSiteIds(
               region.hasOffer()
-                  ? Lists.transform(SiteHeader.parseAll(region.getOffer().getHeadersList()), Header::getSiteId)
+                  ? Lists.transform(
+                      SiteHeader.parseAll(region.getOffer().getHeadersList()), Header::getSiteId)
                   : region.getReceiptSiteIdsList());
     }
     return ChildTransitions.replaceChild(state, region.toBuilder().setAssignment(next));
@@ -96,14 +107,20 @@ final class AssignmentTransitions {
     Rounds.requirePhase(before, command.getRound(), Phase.PHASE_OPEN, Phase.PHASE_ENDED);
     Reassignment request = command.getReassign();
     GroupState.Builder next = SpendTransitions.recordMove(state, before.getNumber()).toBuilder();
-    Round.Builder round = next.getRoundBuilder().setAssignment(request.getAssignment()).setIsReplaced(request.getIsReplaced());
+    Round.Builder round =
+        next.getRoundBuilder()
+            .setAssignment(request.getAssignment())
+            .setIsReplaced(request.getIsReplaced());
     if (!request.getReopens()) {
       return next.build();
     }
     if (!Rounds.isInProgress(before)) {
       next.removeRecentRounds(next.getRecentRoundsCount() - 1);
     }
-    round.setPhase(before.getSpec().isEmpty() ? Phase.PHASE_OPEN : Phase.PHASE_COLLECTING).clearRefusal().clearIsDelivered();
+    round
+        .setPhase(before.getSpec().isEmpty() ? Phase.PHASE_OPEN : Phase.PHASE_COLLECTING)
+        .clearRefusal()
+        .clearIsDelivered();
     for (Child.Builder site : round.getChildrenBuilderList()) {
       site.setAccepted(site.getAccepted() && Assignments.keepsPayloads(before));
       // A site repeats its decline in each report.
@@ -123,15 +140,22 @@ final class AssignmentTransitions {
     Set<String> listedIds = Set.copyOf(round.getAssignment().getRequiredSiteIdsList());
     for (Child.Builder site : round.getChildrenBuilderList()) {
       if (!listedIds.contains(site.getId()) && !site.hasRefusal()) {
-        site.clearAccepted().setRefusal(RefusedException.createRefusal(Reason.ROUND_CLOSED, "another group has sealed the region's list"));
+        site.clearAccepted()
+            .setRefusal(
+                RefusedException.createRefusal(
+                    Reason.ROUND_CLOSED, "another group has sealed the region's list"));
       }
     }
   }
 
-  /** Regional tier: only the assignee seals or refuses for too few sites, and only with every required payload. */
+  /**
+   * Regional tier: only the assignee seals or refuses for too few sites, and only with every
+   * required payload.
+   */
   static void requireSealable(Round round) {
     if (round.getIsReplaced() || !Assignments.getMissingIds(round).isEmpty()) {
-      throw new RefusedException(Reason.ROUND_NOT_READY, "the group is replaced, or lacks the payload of a receipt");
+      throw new RefusedException(
+          Reason.ROUND_NOT_READY, "the group is replaced, or lacks the payload of a receipt");
     }
   }
 }

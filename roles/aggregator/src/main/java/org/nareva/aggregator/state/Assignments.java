@@ -1,22 +1,21 @@
 package org.nareva.aggregator.state;
 
-import java.util.Set;
-import org.nareva.protocol.v1.Phase;
-import org.nareva.protocol.v1.ChildReport;
-import java.util.Map;
-import org.nareva.protocol.v1.Assignment;
-import org.nareva.protocol.v1.Reason;
-import java.util.List;
-import org.nareva.aggregator.v1.Child;
-import java.util.ArrayList;
-import org.nareva.aggregator.v1.Round;
 import com.google.common.collect.Maps;
-import org.nareva.aggregator.v1.RoundOrBuilder;
-import java.util.HashSet;
-import org.nareva.aggregator.v1.GroupState;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.aggregator.v1.RoundOrBuilder;
+import org.nareva.protocol.v1.Assignment;
+import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Reason;
 
 /** Queries on which group serves a region, and on a regional group's state for each region. */
 public final class Assignments {
@@ -80,7 +79,8 @@ public final class Assignments {
    * sites is void if the region has moved meanwhile, and then the assignee may need those payloads.
    */
   public static boolean keepsPayloads(Round round) {
-    return round.getPhase() != Phase.PHASE_ENDED || round.getRefusal().getReason() == Reason.REGION_TOO_SMALL;
+    return round.getPhase() != Phase.PHASE_ENDED
+        || round.getRefusal().getReason() == Reason.REGION_TOO_SMALL;
   }
 
   /** Returns the sites that every list of a regional round must contain, and that it lacks. */
@@ -100,7 +100,8 @@ public final class Assignments {
   public static Liveness dropStaleReports(Round round, Liveness regions) {
     Map<String, ChildReport> reports = new HashMap<>(regions.reports());
     for (Child region : round.getChildrenList()) {
-      if (regions.getReport(region.getId()).getAssignmentNumber() != region.getAssignment().getNumber()) {
+      if (regions.getReport(region.getId()).getAssignmentNumber()
+          != region.getAssignment().getNumber()) {
         reports.remove(region.getId());
       }
     }
@@ -109,6 +110,9 @@ public final class Assignments {
 
   /** Returns {@code assignment} without its sites, which only its assignee needs. */
   public static Assignment abbreviate(Assignment assignment) {
-    return Assignment.newBuilder().setNumber(assignment.getNumber()).setStandbyId(assignment.getStandbyId()).build();
+    return Assignment.newBuilder()
+        .setNumber(assignment.getNumber())
+        .setStandbyId(assignment.getStandbyId())
+        .build();
   }
 }

@@ -50,7 +50,8 @@ final class ChildTransitions {
     Child child = Rounds.getChild(round, command.getChildId());
     Child.Builder next = child.toBuilder();
     if (request.hasRefusal()) {
-      if (Rounds.isUndecided(child) && !Assignments.isRequired(round, child.getId())) { next.setRefusal(request.getRefusal()).setAnswered(true);
+      if (Rounds.isUndecided(child) && !Assignments.isRequired(round, child.getId())) {
+        next.setRefusal(request.getRefusal()).setAnswered(true);
       }
     } else {
       requireNotRefused(child);
@@ -105,7 +106,8 @@ final class ChildTransitions {
           child.getId() + " offered a sum of " + offer.getHeadersCount() + " sites");
     }
     requireListed(child.getReceiptSiteIdsList(), offer);
-    Child.Builder reserved = child.toBuilder().setOffer(offer.toBuilder().clearSignature().clearAssignmentNumber());
+    Child.Builder reserved =
+        child.toBuilder().setOffer(offer.toBuilder().clearSignature().clearAssignmentNumber());
     if (offer.hasSignature()) {
       reserved.setOfferSignature(offer.getSignature());
     }
@@ -171,7 +173,8 @@ final class ChildTransitions {
   static GroupState rejectChild(GroupState state, Command command) {
     Rounds.requireCollecting(state.getRound(), command.getRound());
     Child child = Rounds.getChild(state.getRound(), command.getChildId());
-    return Rounds.isUndecided(child) && !Assignments.isRequired(state.getRound(), child.getId()) ? replaceChild(state, child.toBuilder().setRefusal(command.getReject()).setAnswered(true))
+    return Rounds.isUndecided(child) && !Assignments.isRequired(state.getRound(), child.getId())
+        ? replaceChild(state, child.toBuilder().setRefusal(command.getReject()).setAnswered(true))
         : state;
   }
 

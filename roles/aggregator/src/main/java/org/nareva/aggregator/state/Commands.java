@@ -61,7 +61,8 @@ public final class Commands {
     for (Child child : round.getChildrenList()) {
       ChildReport report = liveness.getReport(child.getId());
       if (report.getFinishedRound() == round.getNumber()
-          && Rounds.isUndecided(child) && !Assignments.isRequired(round, child.getId())
+          && Rounds.isUndecided(child)
+          && !Assignments.isRequired(round, child.getId())
           && !Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED)) {
         // Only a group that was restored from a backup can lack an acceptance that has a receipt.
         Refusal refusal =
@@ -73,7 +74,11 @@ public final class Commands {
             ChildAnswer.newBuilder()
                 .setRefusal(refusal)
                 .setExhaustedSiteCount(report.getCheckIn().getExhaustedSiteCount());
-        declines.add(forChild(round.getNumber(), child.getId()).setAssignmentNumber(report.getAssignmentNumber()).setAnswer(answer).build());
+        declines.add(
+            forChild(round.getNumber(), child.getId())
+                .setAssignmentNumber(report.getAssignmentNumber())
+                .setAnswer(answer)
+                .build());
       }
     }
     return declines;

@@ -109,7 +109,7 @@ public final class FailureDetector {
   private Duration minHeartbeatInterval = Duration.ZERO;
   private long roundNumber;
   private long roundStartNanos;
- private long assignmentNumber;
+  private long assignmentNumber;
 
   /** The part of the round's age that precedes {@code roundStartNanos}, after a failover. */
   private long inheritedAgeNanos;
@@ -287,10 +287,10 @@ public final class FailureDetector {
       states.forEach(this::startRound);
     }
     if (assignmentNumber != round.getAssignment().getNumber()) {
- assignmentNumber = round.getAssignment().getNumber();
- states.forEach(site -> startAssignment(site, clock.getNowNanos()));
-}
-boolean isDerived = schedule.siteTimeout() == null;
+      assignmentNumber = round.getAssignment().getNumber();
+      states.forEach(site -> startAssignment(site, clock.getNowNanos()));
+    }
+    boolean isDerived = schedule.siteTimeout() == null;
     boolean isStartingUp = isDerived && round.getNumber() <= 1 && round.getSpec().isEmpty();
     long commonDelayNanos = computeCommonDelayNanos(states);
     long commonMarginNanos = computeMarginNanos(commonDelayNanos, MAX_COMMON_MARGIN_NANOS);
@@ -332,14 +332,14 @@ boolean isDerived = schedule.siteTimeout() == null;
   }
 
   /** A site of a region that has just moved here has yet to find this group. */
- private static void startAssignment(ChildState site, long nowNanos) {
-   if (!site.isSubscribed) {
-     site.outageEndNanos = OptionalLong.of(nowNanos);
-     site.restartSilence(nowNanos + Schedule.IDLE_HEARTBEAT_INTERVAL.toNanos());
-   }
- }
+  private static void startAssignment(ChildState site, long nowNanos) {
+    if (!site.isSubscribed) {
+      site.outageEndNanos = OptionalLong.of(nowNanos);
+      site.restartSilence(nowNanos + Schedule.IDLE_HEARTBEAT_INTERVAL.toNanos());
+    }
+  }
 
- /** A child that is cut off from this leader notices that only at its next heartbeat. */
+  /** A child that is cut off from this leader notices that only at its next heartbeat. */
   private void startRound(ChildState child) {
     child.delayNanos = 0;
     if (schedule.siteTimeout() != null

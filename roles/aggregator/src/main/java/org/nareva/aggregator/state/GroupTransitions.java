@@ -25,8 +25,8 @@ import org.nareva.protocol.v1.Version;
  * to the next state.
  *
  * <p>Safety rests on the guards here, not on the leader that proposes. A command from a deposed
- * leader, or one that arrives twice, is refused or changes nothing: (round, assignment, phase) only increases,
- * a round has one spec and one national list, and a version must extend the hash chain.
+ * leader, or one that arrives twice, is refused or changes nothing: (round, assignment, phase) only
+ * increases, a round has one spec and one national list, and a version must extend the hash chain.
  */
 public final class GroupTransitions {
   public static final GroupState INITIAL_STATE =
@@ -46,12 +46,16 @@ public final class GroupTransitions {
    */
   public static GroupState apply(Tier tier, GroupState state, Command command) {
     requireFormatVersion(command.getFormatVersion());
- String regionId = command.getAdoptedRegionId();
- if (!regionId.isEmpty()) {
-   GroupState region = apply(tier, Assignments.getRegionState(state, regionId), command.toBuilder().clearAdoptedRegionId().build());
-   return state.toBuilder().putAdoptedRegions(regionId, region).build();
- }
- AssignmentTransitions.requireCurrent(tier, state.getRound(), command);
+    String regionId = command.getAdoptedRegionId();
+    if (!regionId.isEmpty()) {
+      GroupState region =
+          apply(
+              tier,
+              Assignments.getRegionState(state, regionId),
+              command.toBuilder().clearAdoptedRegionId().build());
+      return state.toBuilder().putAdoptedRegions(regionId, region).build();
+    }
+    AssignmentTransitions.requireCurrent(tier, state.getRound(), command);
     GroupState next =
         RecoveryTransitions.updateControlRevision(state, applyKind(tier, state, command));
     return tier == Tier.NATIONAL ? PaidRounds.updateCount(state, next, command) : next;
@@ -101,8 +105,8 @@ public final class GroupTransitions {
       case RECOVERY -> RecoveryTransitions.apply(state, command.getRecovery());
       case COPY -> CopyTransitions.apply(state, command.getCopy());
       case MOVE_TO -> AssignmentTransitions.moveRegion(state, command);
- case REASSIGN -> AssignmentTransitions.reassignRound(state, command);
- case KIND_NOT_SET -> throw new IllegalStateException("command has an unknown kind");
+      case REASSIGN -> AssignmentTransitions.reassignRound(state, command);
+      case KIND_NOT_SET -> throw new IllegalStateException("command has an unknown kind");
     };
   }
 
@@ -173,7 +177,7 @@ public final class GroupTransitions {
       round.addChildren(entry);
     }
     AssignmentTransitions.assignOpening(tier, round, previous, open);
- if (tier == Tier.REGIONAL) {
+    if (tier == Tier.REGIONAL) {
       round.setWastedRounds(PaidRounds.getWastedRounds(base.getRound()));
     }
     if (open.hasRefusal()) {
@@ -219,8 +223,8 @@ public final class GroupTransitions {
   private static GroupState sealRound(Tier tier, GroupState state, long number) {
     Round round = state.getRound();
     Rounds.requireCollecting(round, number);
- AssignmentTransitions.requireSealable(round);
- int siteCount = Rounds.countAcceptedSites(round);
+    AssignmentTransitions.requireSealable(round);
+    int siteCount = Rounds.countAcceptedSites(round);
     int required =
         tier == Tier.NATIONAL ? Rounds.parseSpec(round).getFloor() : Roster.MIN_REGION_SITES;
     if (siteCount >= required) {
@@ -236,7 +240,10 @@ public final class GroupTransitions {
 
   private static GroupState confirmDelivery(GroupState state, long number) {
     Rounds.requireSealed(state.getRound(), number);
-    return endRound(state.toBuilder().setRound(state.getRound().toBuilder().setIsDelivered(true)).build(), 0, null);
+    return endRound(
+        state.toBuilder().setRound(state.getRound().toBuilder().setIsDelivered(true)).build(),
+        0,
+        null);
   }
 
   private static GroupState saveVersion(
@@ -259,8 +266,10 @@ public final class GroupTransitions {
       // An acceptance that was in flight when the leader decided has been committed first.
       throw new RefusedException(Reason.ROUND_NOT_READY, "8 sites hold receipts");
     }
-    if (refusal.getReason() == Reason.REGION_TOO_SMALL) { AssignmentTransitions.requireSealable(state.getRound()); }
-GroupState ended = endRound(state, 0, refusal);
+    if (refusal.getReason() == Reason.REGION_TOO_SMALL) {
+      AssignmentTransitions.requireSealable(state.getRound());
+    }
+    GroupState ended = endRound(state, 0, refusal);
     return tier == Tier.NATIONAL ? FaultSearchTransitions.recordOutcome(ended) : ended;
   }
 

@@ -1,8 +1,5 @@
 package org.nareva.aggregator.state;
 
-import org.nareva.aggregator.v1.Reassignment;
-
-
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
@@ -15,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.Reassignment;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.config.Member;
 import org.nareva.config.Roster;
@@ -35,43 +33,65 @@ public final class RegionalPolicy {
    * What the leader knows beyond the replicated state.
    *
    * @param groupId the leader's group, which differs from {@code regionId} for an adopted region
- * @param nationalView the newest view received from the national tier
+   * @param nationalView the newest view received from the national tier
    * @param isLate whether that round had its spec before this leader subscribed
    * @param directive the newest directive received from the national tier
    */
   public record Inputs(
       Roster roster,
-      String regionId, String groupId, RoundView nationalView, boolean isLate, RoundDirective directive, Liveness liveness) {
- /** For the group's own region. */
- public Inputs(Roster roster, String regionId, RoundView nationalView, boolean isLate, RoundDirective directive, Liveness liveness) {
-   this(roster, regionId, regionId, nationalView, isLate, directive, liveness);
- }
+      String regionId,
+      String groupId,
+      RoundView nationalView,
+      boolean isLate,
+      RoundDirective directive,
+      Liveness liveness) {
+    /** For the group's own region. */
+    public Inputs(
+        Roster roster,
+        String regionId,
+        RoundView nationalView,
+        boolean isLate,
+        RoundDirective directive,
+        Liveness liveness) {
+      this(roster, regionId, regionId, nationalView, isLate, directive, liveness);
+    }
 
- boolean isReplaced() {
-   return !Assignments.getAssigneeId(regionId, nationalView.getAssignment()).equals(groupId);
- }
-}
+    boolean isReplaced() {
+      return !Assignments.getAssigneeId(regionId, nationalView.getAssignment()).equals(groupId);
+    }
+  }
 
   private RegionalPolicy() {}
 
   public static Set<Action> decide(Round round, Inputs inputs) {
- Set<Action> actions = new LinkedHashSet<>();
- for (Action action : decideUnfenced(round, inputs)) {
-   actions.add(action instanceof Action.Propose(Command command)
-     ? new Action.Propose(command.toBuilder().setAssignmentNumber(round.getAssignment().getNumber()).build()) : action);
- }
- return actions;
-}
+    Set<Action> actions = new LinkedHashSet<>();
+    for (Action action : decideUnfenced(round, inputs)) {
+      actions.add(
+          action instanceof Action.Propose(Command command)
+              ? new Action.Propose(
+                  command.toBuilder()
+                      .setAssignmentNumber(round.getAssignment().getNumber())
+                      .build())
+              : action);
+    }
+    return actions;
+  }
 
-private static Set<Action> decideUnfenced(Round round, Inputs inputs) {
- RoundView national = inputs.nationalView();
- if (national.getRound() > round.getNumber()) { return decideOpening(round, inputs).map(Set::of).orElse(Set.of()); }
- if (national.getRound() == round.getNumber() && !national.getAssignment().equals(round.getAssignment())) {
-   return Set.of(createReassignment(round, inputs));
- }
- if (round.getIsReplaced()) {
-   return Rounds.isInProgress(round) && Rounds.isAtLeast(getNationalPhase(round, inputs), Phase.PHASE_SEALED) ? Set.of(createMovedRefusal(round)) : Set.of();
- }
+  private static Set<Action> decideUnfenced(Round round, Inputs inputs) {
+    RoundView national = inputs.nationalView();
+    if (national.getRound() > round.getNumber()) {
+      return decideOpening(round, inputs).map(Set::of).orElse(Set.of());
+    }
+    if (national.getRound() == round.getNumber()
+        && !national.getAssignment().equals(round.getAssignment())) {
+      return Set.of(createReassignment(round, inputs));
+    }
+    if (round.getIsReplaced()) {
+      return Rounds.isInProgress(round)
+              && Rounds.isAtLeast(getNationalPhase(round, inputs), Phase.PHASE_SEALED)
+          ? Set.of(createMovedRefusal(round))
+          : Set.of();
+    }
     Set<Action> actions = new LinkedHashSet<>();
     long number = round.getNumber();
     switch (round.getPhase()) {
@@ -80,14 +100,15 @@ private static Set<Action> decideUnfenced(Round round, Inputs inputs) {
       case PHASE_COLLECTING -> {
         actions.add(new Action.Accumulate(number));
         if (Rounds.countAcceptedSites(round) >= Roster.MIN_REGION_SITES) {
-          actions.add(new Action.ForwardShares(number)); }
- for (String siteId : Assignments.getMissingIds(round)) {
-   ChildReport report = inputs.liveness().reports().get(siteId);
-   if (report == null || (report.getFinishedRound() == number && report.hasRefusal())) {
-     actions.add(new Action.RequestHandover(number, siteId));
-   }
- }
- decideCommand(round, inputs).map(Action.Propose::new).ifPresent(actions::add);
+          actions.add(new Action.ForwardShares(number));
+        }
+        for (String siteId : Assignments.getMissingIds(round)) {
+          ChildReport report = inputs.liveness().reports().get(siteId);
+          if (report == null || (report.getFinishedRound() == number && report.hasRefusal())) {
+            actions.add(new Action.RequestHandover(number, siteId));
+          }
+        }
+        decideCommand(round, inputs).map(Action.Propose::new).ifPresent(actions::add);
       }
       case PHASE_SEALED -> {
         actions.add(new Action.Accumulate(number));
@@ -107,9 +128,12 @@ private static Set<Action> decideUnfenced(Round round, Inputs inputs) {
         Commands.createRegionalOpen(inputs.nationalView(), inputs.roster(), inputs.regionId())
             .toBuilder();
     builder.getOpenBuilder().setIsLate(inputs.isLate());
- if (inputs.nationalView().hasAssignment()) {
-   builder.getOpenBuilder().setAssignment(inputs.nationalView().getAssignment()).setIsReplaced(inputs.isReplaced());
- }
+    if (inputs.nationalView().hasAssignment()) {
+      builder
+          .getOpenBuilder()
+          .setAssignment(inputs.nationalView().getAssignment())
+          .setIsReplaced(inputs.isReplaced());
+    }
     var state = GroupTransitions.INITIAL_STATE.toBuilder().setRound(previous).build();
     Command open = builder.build();
     Round opened = GroupTransitions.apply(Tier.REGIONAL, state, open).getRound();
@@ -140,7 +164,10 @@ private static Set<Action> decideUnfenced(Round round, Inputs inputs) {
                 || inputs.liveness().silentIds().contains(site.id());
       }
     }
-    ChildReport.Builder report = ChildReport.newBuilder().setCheckIn(checkIn).setAssignmentNumber(round.getAssignment().getNumber());
+    ChildReport.Builder report =
+        ChildReport.newBuilder()
+            .setCheckIn(checkIn)
+            .setAssignmentNumber(round.getAssignment().getNumber());
     report
         .getCheckInBuilder()
         .setRound(round.getNumber())
@@ -169,31 +196,46 @@ private static Set<Action> decideUnfenced(Round round, Inputs inputs) {
   }
 
   private static Optional<Action> decideOpening(Round previous, Inputs inputs) {
- boolean hasMoved = previous.getIsReplaced() || previous.getAssignment().getNumber() != inputs.nationalView().getAssignment().getNumber();
- if (Rounds.isInProgress(previous) && hasMoved) {
-   // The version may have another group's list, so this one must not end as delivered.
-   return Optional.of(createMovedRefusal(previous));
- }
- if (inputs.isReplaced() && !inputs.groupId().equals(inputs.regionId())) {
-   // A former standby only redirects its remaining sites.
-   return previous.getNumber() == 0 || previous.getIsReplaced() ? Optional.empty() : Optional.of(createReassignment(previous, inputs));
- }
- return Optional.of(decideOwnOpening(previous, inputs));
-}
+    boolean hasMoved =
+        previous.getIsReplaced()
+            || previous.getAssignment().getNumber()
+                != inputs.nationalView().getAssignment().getNumber();
+    if (Rounds.isInProgress(previous) && hasMoved) {
+      // The version may have another group's list, so this one must not end as delivered.
+      return Optional.of(createMovedRefusal(previous));
+    }
+    if (inputs.isReplaced() && !inputs.groupId().equals(inputs.regionId())) {
+      // A former standby only redirects its remaining sites.
+      return previous.getNumber() == 0 || previous.getIsReplaced()
+          ? Optional.empty()
+          : Optional.of(createReassignment(previous, inputs));
+    }
+    return Optional.of(decideOwnOpening(previous, inputs));
+  }
 
-private static Action createReassignment(Round round, Inputs inputs) {
- RoundView national = inputs.nationalView();
- var reassignment = Reassignment.newBuilder().setAssignment(national.getAssignment()).setIsReplaced(inputs.isReplaced())
-    .setReopens(national.getRound() == round.getNumber() && !Rounds.isAtLeast(national.getPhase(), Phase.PHASE_SEALED));
- return new Action.Propose(Commands.forRound(round.getNumber()).setReassign(reassignment).build());
-}
+  private static Action createReassignment(Round round, Inputs inputs) {
+    RoundView national = inputs.nationalView();
+    var reassignment =
+        Reassignment.newBuilder()
+            .setAssignment(national.getAssignment())
+            .setIsReplaced(inputs.isReplaced())
+            .setReopens(
+                national.getRound() == round.getNumber()
+                    && !Rounds.isAtLeast(national.getPhase(), Phase.PHASE_SEALED));
+    return new Action.Propose(
+        Commands.forRound(round.getNumber()).setReassign(reassignment).build());
+  }
 
-private static Action createMovedRefusal(Round round) {
- return new Action.Propose(Commands.createRefusal(round.getNumber(), Reason.ROUND_CLOSED, "the region moved to another group"));
-}
+  private static Action createMovedRefusal(Round round) {
+    return new Action.Propose(
+        Commands.createRefusal(
+            round.getNumber(), Reason.ROUND_CLOSED, "the region moved to another group"));
+  }
 
-/** An ended round needs no model, but sites recover their spend only once it is committed. */
-private static Action decideOwnOpening(Round previous, Inputs inputs) { RoundView national = inputs.nationalView(); long number = previous.getNumber();
+  /** An ended round needs no model, but sites recover their spend only once it is committed. */
+  private static Action decideOwnOpening(Round previous, Inputs inputs) {
+    RoundView national = inputs.nationalView();
+    long number = previous.getNumber();
     if (Rounds.isInProgress(previous)
         && !previous.getSpec().isEmpty()
         && national.containsOmittedRounds(number)) {
@@ -242,7 +284,11 @@ private static Action decideOwnOpening(Round previous, Inputs inputs) { RoundVie
     }
     Set<String> unwillingIds = isOpen ? findSitesAboveFloor(inputs) : Set.of();
     Set<String> missingIds = Assignments.getMissingIds(round);
- int awaitedCount = countUndecided(round, Sets.difference(Sets.union(selectOmissibleIds(round, inputs), unwillingIds), missingIds));
+    int awaitedCount =
+        countUndecided(
+            round,
+            Sets.difference(
+                Sets.union(selectOmissibleIds(round, inputs), unwillingIds), missingIds));
     int possibleCount = Rounds.countAcceptedSites(round) + awaitedCount;
     if (possibleCount < Roster.MIN_REGION_SITES && missingIds.isEmpty()) {
       return Optional.of(
@@ -263,7 +309,10 @@ private static Action decideOwnOpening(Round previous, Inputs inputs) { RoundVie
           ? Optional.of(Commands.createSeal(number))
           : Optional.empty();
     }
-    if (deadlinePassed && !round.getAssignment().getIsAfterSpec()) { return Optional.of( Commands.createRefusal( number, Reason.DEADLINE_MISSED, "the deadline passed before 8 sites had the spec"));
+    if (deadlinePassed && !round.getAssignment().getIsAfterSpec()) {
+      return Optional.of(
+          Commands.createRefusal(
+              number, Reason.DEADLINE_MISSED, "the deadline passed before 8 sites had the spec"));
     }
     return decideSpec(round, inputs);
   }
@@ -319,7 +368,9 @@ private static Action decideOwnOpening(Round previous, Inputs inputs) { RoundVie
   private static Optional<Command> decideSpec(Round round, Inputs inputs) {
     ByteString spec = inputs.nationalView().getSpec();
     boolean mayHavePaid = round.getAssignment().getIsAfterSpec();
- if ((getNationalPhase(round, inputs) != Phase.PHASE_COLLECTING && !mayHavePaid) || round.getIsReplaced() || spec.isEmpty()
+    if ((getNationalPhase(round, inputs) != Phase.PHASE_COLLECTING && !mayHavePaid)
+        || round.getIsReplaced()
+        || spec.isEmpty()
         || hasOlderRoster(round, inputs)) {
       return Optional.empty();
     }
@@ -341,7 +392,9 @@ private static Action decideOwnOpening(Round previous, Inputs inputs) { RoundVie
 
   /** Returns whether the national tier still collects under the spec of the regional round. */
   public static boolean mayOfferSpec(Round round, RoundView nationalView) {
-    return !round.getIsReplaced() && nationalView.getPhase() == Phase.PHASE_COLLECTING && nationalView.getSpec().equals(round.getSpec());
+    return !round.getIsReplaced()
+        && nationalView.getPhase() == Phase.PHASE_COLLECTING
+        && nationalView.getSpec().equals(round.getSpec());
   }
 
   /** Returns the trial upload that must precede the next check-in, unless it has passed. */

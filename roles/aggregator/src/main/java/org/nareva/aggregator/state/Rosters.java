@@ -50,10 +50,16 @@ public final class Rosters {
   public static List<Command> declineExpiredRegions(GroupState state, Roster active, Instant now) {
     return state.getRound().getChildrenList().stream()
         .filter(region -> hasPendingRoster(state) && Rounds.isUndecided(region))
-        .filter(region -> !hasValidMajority(active.getReplicas(Assignments.getAssigneeId(region.getId(), region.getAssignment())), now))
+        .filter(
+            region ->
+                !hasValidMajority(
+                    active.getReplicas(
+                        Assignments.getAssigneeId(region.getId(), region.getAssignment())),
+                    now))
         .map(
             region ->
-                Commands.forChild(state.getRound().getNumber(), region.getId()).setAssignmentNumber(region.getAssignment().getNumber())
+                Commands.forChild(state.getRound().getNumber(), region.getId())
+                    .setAssignmentNumber(region.getAssignment().getNumber())
                     .setAnswer(
                         ChildAnswer.newBuilder()
                             .setRefusal(

@@ -44,8 +44,10 @@ public final class Rounds {
     if (round.hasBaseVersion()) {
       view.setBaseVersion(round.getBaseVersion());
     }
-    if (round.hasAssignment()) { view.setAssignment(Assignments.abbreviate(round.getAssignment())); }
- if (round.hasRefusal()) {
+    if (round.hasAssignment()) {
+      view.setAssignment(Assignments.abbreviate(round.getAssignment()));
+    }
+    if (round.hasRefusal()) {
       view.setRefusal(round.getRefusal());
     }
     return view.build();
@@ -59,10 +61,15 @@ public final class Rounds {
         .ifPresent(result::setHighestHeader);
     for (Child child : state.getRound().getChildrenList()) {
       if (child.getId().equals(childId)) {
- if (child.hasRefusal()) { result.setChildRefusal(child.getRefusal()); }
- if (child.hasAssignment()) { result.setAssignment(child.getAssignment()); }
- result.setNeedsPayload(!child.getAccepted() && Assignments.isRequired(state.getRound(), childId));
-}
+        if (child.hasRefusal()) {
+          result.setChildRefusal(child.getRefusal());
+        }
+        if (child.hasAssignment()) {
+          result.setAssignment(child.getAssignment());
+        }
+        result.setNeedsPayload(
+            !child.getAccepted() && Assignments.isRequired(state.getRound(), childId));
+      }
     }
     if (state.getVersionsCount() > 0) {
       state.getRecentRoundsList().stream()
@@ -160,9 +167,13 @@ public final class Rounds {
     return round.getChildren(getChildIndex(round, childId));
   }
 
-  /** Returns whether {@code child} has reserved {@code offer}, under any signature and assignment. */
+  /**
+   * Returns whether {@code child} has reserved {@code offer}, under any signature and assignment.
+   */
   public static boolean hasReserved(Child child, Offer offer) {
-    return child.getOffer().equals(offer.toBuilder().clearSignature().clearAssignmentNumber().build());
+    return child
+        .getOffer()
+        .equals(offer.toBuilder().clearSignature().clearAssignmentNumber().build());
   }
 
   /** Returns whether the child has neither delivered nor dropped out of the round. */

@@ -1,14 +1,12 @@
 package org.nareva.aggregator.state;
 
-import java.util.List;
-
-
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeMap;
 import com.google.common.collect.TreeRangeSet;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.LostRounds;
@@ -73,35 +71,47 @@ public final class SpendRecords {
   }
 
   /**
- * Returns whether {@code national} lacks a round in which the region may have moved without this
- * group's knowledge. Then only the region's other hosts can tell.
- */
-public static boolean needsOtherHosts(GroupState state, SpendRecord national) {
-  RangeSet<Long> undelivered = getUndeliveredRounds(state);
-  return national.getUnrecordedList().stream().anyMatch(gap -> undelivered.intersects(createRange(gap.getFirstRound(), gap.getLastRound())));
-}
-
-/** Returns what a group with the state {@code group} knows of a site of the hosted {@code region}. */
-public static SpendRecord createHostRecord(GroupState group, GroupState region, String siteId) {
-  RangeMap<Long, UnrecordedRounds> gaps = TreeRangeMap.create();
-  for (MissedRounds missed : group.getMissedRoundsList()) {
-    gaps.put(createRange(missed.getFirstRound(), missed.getLastRound()), UnrecordedRounds.getDefaultInstance());
+   * Returns whether {@code national} lacks a round in which the region may have moved without this
+   * group's knowledge. Then only the region's other hosts can tell.
+   */
+  public static boolean needsOtherHosts(GroupState state, SpendRecord national) {
+    RangeSet<Long> undelivered = getUndeliveredRounds(state);
+    return national.getUnrecordedList().stream()
+        .anyMatch(
+            gap -> undelivered.intersects(createRange(gap.getFirstRound(), gap.getLastRound())));
   }
-  return buildRecord(SpendRecord.newBuilder().setRound(group.getRound().getNumber()), region, siteId, gaps);
-}
 
-/** As {@link #mergeRegional(GroupState, String, SpendRecord, List)}, for a region without standbys. */
-public static SpendRecord mergeRegional(GroupState state, String siteId, SpendRecord national) {
-  return mergeRegional(state, siteId, national, List.of());
-}
+  /**
+   * Returns what a group with the state {@code group} knows of a site of the hosted {@code region}.
+   */
+  public static SpendRecord createHostRecord(GroupState group, GroupState region, String siteId) {
+    RangeMap<Long, UnrecordedRounds> gaps = TreeRangeMap.create();
+    for (MissedRounds missed : group.getMissedRoundsList()) {
+      gaps.put(
+          createRange(missed.getFirstRound(), missed.getLastRound()),
+          UnrecordedRounds.getDefaultInstance());
+    }
+    return buildRecord(
+        SpendRecord.newBuilder().setRound(group.getRound().getNumber()), region, siteId, gaps);
+  }
 
-/**
- * Adds the region's header to {@code national}, and keeps only the rounds that both missed.
+  /**
+   * As {@link #mergeRegional(GroupState, String, SpendRecord, List)}, for a region without
+   * standbys.
+   */
+  public static SpendRecord mergeRegional(GroupState state, String siteId, SpendRecord national) {
+    return mergeRegional(state, siteId, national, List.of());
+  }
+
+  /**
+   * Adds the region's header to {@code national}, and keeps only the rounds that both missed.
    *
    * @param hostRecords one for each other host of the region, if {@link #needsOtherHosts}; an empty
- *     one for a host that does not answer
- * @throws RefusedException with a retryable reason until the region has opened the national round */
-public static SpendRecord mergeRegional(GroupState state, String siteId, SpendRecord national, List<SpendRecord> hostRecords) {
+   *     one for a host that does not answer
+   * @throws RefusedException with a retryable reason until the region has opened the national round
+   */
+  public static SpendRecord mergeRegional(
+      GroupState state, String siteId, SpendRecord national, List<SpendRecord> hostRecords) {
     if (national.getRound() > state.getRound().getNumber()) {
       throw new RefusedException(
           Reason.ROUND_NOT_READY, "the region has not opened round " + national.getRound());
@@ -121,17 +131,18 @@ public static SpendRecord mergeRegional(GroupState state, String siteId, SpendRe
       recorded.remove(createRange(missed.getFirstRound(), missed.getLastRound()));
     }
     SpendRecord.Builder record = national.toBuilder().clearUnrecorded();
-for (SpendRecord host : hostRecords) {
-  // A host that is behind may be a backup from the middle of its round.
-  long lastRound = host.getRound() - (host.getRound() < national.getRound() ? 1 : 0);
-  RangeSet<Long> covered = TreeRangeSet.create(List.of(Range.lessThan(lastRound + 1)));
-  host.getUnrecordedList().forEach(gap -> covered.remove(createRange(gap.getFirstRound(), gap.getLastRound())));
-  RangeSet<Long> uncertain = getUndeliveredRounds(state);
-  uncertain.removeAll(covered);
-  recorded.removeAll(uncertain);
-  record.addAllHeaders(host.getHeadersList());
-}
-recorded.asRanges().forEach(gaps::remove);
+    for (SpendRecord host : hostRecords) {
+      // A host that is behind may be a backup from the middle of its round.
+      long lastRound = host.getRound() - (host.getRound() < national.getRound() ? 1 : 0);
+      RangeSet<Long> covered = TreeRangeSet.create(List.of(Range.lessThan(lastRound + 1)));
+      host.getUnrecordedList()
+          .forEach(gap -> covered.remove(createRange(gap.getFirstRound(), gap.getLastRound())));
+      RangeSet<Long> uncertain = getUndeliveredRounds(state);
+      uncertain.removeAll(covered);
+      recorded.removeAll(uncertain);
+      record.addAllHeaders(host.getHeadersList());
+    }
+    recorded.asRanges().forEach(gaps::remove);
     for (LostRounds lost : state.getLostRoundsList()) {
       if (lost.getSiteIdsList().contains(siteId)) {
         Range<Long> range = createRange(lost.getFirstRound(), lost.getLastRound());
@@ -144,16 +155,19 @@ recorded.asRanges().forEach(gaps::remove);
             range, UnrecordedRounds.newBuilder().setMaxCost(maxCost).setMayBeReused(true).build());
       }
     }
-    return buildRecord(record, state, siteId, gaps); }
-
-private static RangeSet<Long> getUndeliveredRounds(GroupState state) {
-  RangeSet<Long> rounds = TreeRangeSet.create();
-  state.getUndeliveredRoundsList().forEach(range -> rounds.add(createRange(range.getFirstRound(), range.getLastRound())));
-  if (!state.getRound().getIsDelivered()) {
-    rounds.add(createRange(state.getRound().getNumber(), state.getRound().getNumber()));
+    return buildRecord(record, state, siteId, gaps);
   }
-  return rounds;
-}
+
+  private static RangeSet<Long> getUndeliveredRounds(GroupState state) {
+    RangeSet<Long> rounds = TreeRangeSet.create();
+    state
+        .getUndeliveredRoundsList()
+        .forEach(range -> rounds.add(createRange(range.getFirstRound(), range.getLastRound())));
+    if (!state.getRound().getIsDelivered()) {
+      rounds.add(createRange(state.getRound().getNumber(), state.getRound().getNumber()));
+    }
+    return rounds;
+  }
 
   private static SpendRecord buildRecord(
       SpendRecord.Builder record,

@@ -1,8 +1,6 @@
 package org.nareva.aggregator.state;
 
 import com.google.common.collect.Maps;
-
-
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -62,14 +60,20 @@ public final class SpendTransitions {
    * national tier records its interruptions in its recovery, which a failover does not run.
    */
   static GroupState recordTermStart(Tier tier, GroupState state) {
-    if (tier == Tier.NATIONAL) { return state; }
- return recordInterruption(state).toBuilder().putAllAdoptedRegions(Maps.transformValues(state.getAdoptedRegionsMap(), SpendTransitions::recordInterruption)).build();
-}
+    if (tier == Tier.NATIONAL) {
+      return state;
+    }
+    return recordInterruption(state).toBuilder()
+        .putAllAdoptedRegions(
+            Maps.transformValues(
+                state.getAdoptedRegionsMap(), SpendTransitions::recordInterruption))
+        .build();
+  }
 
-/** Records that another group may have headers of the region's round {@code number}. */
-static GroupState recordMove(GroupState state, long number) {
-  return addMissedRounds(state, number, number, /* isInterrupted= */ false);
-}
+  /** Records that another group may have headers of the region's round {@code number}. */
+  static GroupState recordMove(GroupState state, long number) {
+    return addMissedRounds(state, number, number, /* isInterrupted= */ false);
+  }
 
   /** Records that the current round, if it is unsealed, may have had further headers. */
   public static GroupState recordInterruption(GroupState state) {
@@ -94,30 +98,37 @@ static GroupState recordMove(GroupState state, long number) {
       }
     }
     if (previous.getNumber() > 0 && !previous.getIsDelivered()) {
-  addUndeliveredRound(next, previous.getNumber());
-}
-// A group cannot distinguish an outage from a restore. Before a restore it may have had headers
+      addUndeliveredRound(next, previous.getNumber());
+    }
+    // A group cannot distinguish an outage from a restore. Before a restore it may have had headers
     // of any round that is past its opening, and more of the round in which the backup was taken.
     boolean hasSkipped = number > previous.getNumber() + 1;
-    boolean hasMoved = state.getRound().getAssignment().getNumber() != previous.getAssignment().getNumber();
- boolean missesNewRound = isLate || hasMoved;
- GroupState recorded = hasSkipped || missesNewRound ? addMissedRounds(next.build(), previous.getNumber(), missesNewRound ? number : number - 1, false) : next.build();
- return state.getRound().getIsReplaced() ? recordMove(recorded, number) : recorded;
-}
+    boolean hasMoved =
+        state.getRound().getAssignment().getNumber() != previous.getAssignment().getNumber();
+    boolean missesNewRound = isLate || hasMoved;
+    GroupState recorded =
+        hasSkipped || missesNewRound
+            ? addMissedRounds(
+                next.build(), previous.getNumber(), missesNewRound ? number : number - 1, false)
+            : next.build();
+    return state.getRound().getIsReplaced() ? recordMove(recorded, number) : recorded;
+  }
 
-/** Beyond the limit, the two oldest ranges are merged, which can only widen a doubt. */
-private static void addUndeliveredRound(GroupState.Builder state, long number) {
-  int lastIndex = state.getUndeliveredRoundsCount() - 1;
-  if (lastIndex >= 0 && state.getUndeliveredRounds(lastIndex).getLastRound() == number - 1) {
-    state.getUndeliveredRoundsBuilder(lastIndex).setLastRound(number);
-    return;
+  /** Beyond the limit, the two oldest ranges are merged, which can only widen a doubt. */
+  private static void addUndeliveredRound(GroupState.Builder state, long number) {
+    int lastIndex = state.getUndeliveredRoundsCount() - 1;
+    if (lastIndex >= 0 && state.getUndeliveredRounds(lastIndex).getLastRound() == number - 1) {
+      state.getUndeliveredRoundsBuilder(lastIndex).setLastRound(number);
+      return;
+    }
+    state.addUndeliveredRoundsBuilder().setFirstRound(number).setLastRound(number);
+    if (state.getUndeliveredRoundsCount() > MAX_MISSED_RANGE_COUNT) {
+      state
+          .getUndeliveredRoundsBuilder(1)
+          .setFirstRound(state.getUndeliveredRounds(0).getFirstRound());
+      state.removeUndeliveredRounds(0);
+    }
   }
-  state.addUndeliveredRoundsBuilder().setFirstRound(number).setLastRound(number);
-  if (state.getUndeliveredRoundsCount() > MAX_MISSED_RANGE_COUNT) {
-    state.getUndeliveredRoundsBuilder(1).setFirstRound(state.getUndeliveredRounds(0).getFirstRound());
-    state.removeUndeliveredRounds(0);
-  }
-}
 
   /** Returns the first round that can have headers beyond those of a state in {@code round}. */
   static long getFirstUnsealedRound(Round round) {

@@ -40,9 +40,10 @@ public final class WatermarkTransitions {
   /** A leader that a new epoch has fenced may have acceptances that its successor lacks. */
   static GroupState recordReceipts(GroupState state, Command command) {
     WatermarkRegister request = command.getRecordReceipts().getRegister();
-    String groupId = command.getStandbyId().isEmpty() ? command.getChildId() : command.getStandbyId();
- GroupState next = updateRegister(state, groupId, request);
- return Registers.haveSameOwner(getRegister(next, groupId), request)
+    String groupId =
+        command.getStandbyId().isEmpty() ? command.getChildId() : command.getStandbyId();
+    GroupState next = updateRegister(state, groupId, request);
+    return Registers.haveSameOwner(getRegister(next, groupId), request)
         ? ChildTransitions.recordReceipts(next, command)
         : state;
   }

@@ -49,7 +49,7 @@ public final class SummarySender {
   public void deliverSummary(long number) throws IOException, InterruptedException {
     Round round = replica.getRound();
     Rounds.requireSealed(round, number);
- long assignmentNumber = round.getAssignment().getNumber();
+    long assignmentNumber = round.getAssignment().getNumber();
     Path file = replica.getWorkFile(FILE_NAME);
     BlobId summary;
     try {
@@ -58,7 +58,10 @@ public final class SummarySender {
       String siteId = findSiteWithLostPayload(round).orElseThrow(() -> e);
       replica.commit(
           Commands.createRefusal(
-              number, Reason.PAYLOAD_LOST, "no replica has an intact payload of " + siteId).toBuilder().setAssignmentNumber(assignmentNumber).build());
+                  number, Reason.PAYLOAD_LOST, "no replica has an intact payload of " + siteId)
+              .toBuilder()
+              .setAssignmentNumber(assignmentNumber)
+              .build());
       return;
     }
     ReplicaSignature signature =
@@ -70,7 +73,8 @@ public final class SummarySender {
           Offer.newBuilder()
               .setRound(number)
               .setPayload(Blobs.toRef(summary))
-              .setSignature(signature).setAssignmentNumber(assignmentNumber)
+              .setSignature(signature)
+              .setAssignmentNumber(assignmentNumber)
               .addAllHeaders(Rounds.getAcceptedHeaders(round))
               .build(),
           file);

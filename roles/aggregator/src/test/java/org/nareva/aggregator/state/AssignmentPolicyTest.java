@@ -1,27 +1,26 @@
 package org.nareva.aggregator.state;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.config.Roster;
-import java.util.List;
-import org.nareva.protocol.v1.Reason;
-import com.google.common.collect.Maps;
-import org.nareva.protocol.v1.ChildReport;
-import java.util.HashSet;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.Set;
 import org.nareva.config.Schedule;
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
 import org.nareva.protocol.v1.BlobRef;
-import org.junit.jupiter.api.BeforeAll;
 import org.nareva.protocol.v1.CheckIn;
+import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RegionProgress;
-import org.junit.jupiter.api.BeforeEach;
-
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Four regions, each of whose groups reports once a second while it is up. */
 class AssignmentPolicyTest {
@@ -40,7 +39,9 @@ class AssignmentPolicyTest {
 
   @BeforeEach
   void openRound() {
-    national.apply(Commands.createNationalOpen(1, roster, BlobRef.getDefaultInstance(), List.of()).toBuilder());
+    national.apply(
+        Commands.createNationalOpen(1, roster, BlobRef.getDefaultInstance(), List.of())
+            .toBuilder());
   }
 
   @Test
@@ -81,7 +82,8 @@ class AssignmentPolicyTest {
   void twoLostRegionsGoToDifferentStandbys() {
     issueSpec();
 
-    assertThat(runSeconds(7, 0, 1)).isEqualTo(Map.of("region-2", "region-0", "region-3", "region-1"));
+    assertThat(runSeconds(7, 0, 1))
+        .isEqualTo(Map.of("region-2", "region-0", "region-3", "region-1"));
   }
 
   @Test
@@ -89,7 +91,8 @@ class AssignmentPolicyTest {
     issueSpec();
     runSeconds(7, 1, 2, 3);
 
-    assertThat(runSeconds(6, 2, 3)).isEqualTo(Map.of("region-0", "region-2", "region-1", "region-3"));
+    assertThat(runSeconds(6, 2, 3))
+        .isEqualTo(Map.of("region-0", "region-2", "region-1", "region-3"));
   }
 
   @Test
@@ -119,10 +122,13 @@ class AssignmentPolicyTest {
     ChildReport report = ChildReport.getDefaultInstance();
     var regions = new Liveness(Map.of("region-0", report, "region-1", report), Set.of(), Set.of());
 
-    assertThat(Assignments.dropStaleReports(national.getRound(), regions).reports()).containsOnlyKeys("region-1");
+    assertThat(Assignments.dropStaleReports(national.getRound(), regions).reports())
+        .containsOnlyKeys("region-1");
   }
 
-  private void issueSpec() { national.apply(Commands.createSpec(1, TestGroup.createSpec(8)).toBuilder()); }
+  private void issueSpec() {
+    national.apply(Commands.createSpec(1, TestGroup.createSpec(8)).toBuilder());
+  }
 
   /** Commits each move that becomes due, and returns the standbys at the end. */
   private Map<String, String> runSeconds(int secondCount, int... liveIndexes) {
@@ -130,11 +136,16 @@ class AssignmentPolicyTest {
       nowNanos += Duration.ofSeconds(1).toNanos();
       for (int index : liveIndexes) {
         String id = "region-" + index;
-        groups.compute(id, (_, last) -> AssignmentPolicy.recordReport(last, createReport(id), nowNanos));
+        groups.compute(
+            id, (_, last) -> AssignmentPolicy.recordReport(last, createReport(id), nowNanos));
       }
-      var regions = new Liveness(Maps.toMap(roster.getRegionIds(), this::createReport), Set.of(), Set.of());
-      var inputs = new NationalPolicy.Inputs(roster, null, /* reachesRegion= */ true, regions, 0, 0, new PolicyClock(nowNanos));
-      AssignmentPolicy.decideMoves(national.getRound(), inputs, groups).forEach(move -> national.apply(move.toBuilder()));
+      var regions =
+          new Liveness(Maps.toMap(roster.getRegionIds(), this::createReport), Set.of(), Set.of());
+      var inputs =
+          new NationalPolicy.Inputs(
+              roster, null, /* reachesRegion= */ true, regions, 0, 0, new PolicyClock(nowNanos));
+      AssignmentPolicy.decideMoves(national.getRound(), inputs, groups)
+          .forEach(move -> national.apply(move.toBuilder()));
     }
     return Assignments.getStandbyIds(national.getRound());
   }

@@ -57,9 +57,15 @@ public record FederationStatus(
     Timeline timeline,
     List<SiteStatus> sites) {
 
-  /** The round's fields are the leader's, or else those of the replica that has applied most. {@code standby} is the group that serves this region's sites meanwhile. */
+  /**
+   * The round's fields are the leader's, or else those of the replica that has applied most. {@code
+   * standby} is the group that serves this region's sites meanwhile.
+   */
   public record Group(
-      String id, @Nullable String leader, @Nullable String standby, long round,
+      String id,
+      @Nullable String leader,
+      @Nullable String standby,
+      long round,
       String phase,
       int connectedChildren,
       int checkedInSites,
@@ -221,7 +227,8 @@ public record FederationStatus(
     ReplicaStatus national = replies.getNewest(Roster.NATIONAL_GROUP);
     return new Group(
         id,
-        newest.getLeader() ? newest.getNodeId() : null, replies.findStandbyId(id).orElse(null),
+        newest.getLeader() ? newest.getNodeId() : null,
+        replies.findStandbyId(id).orElse(null),
         newest.getView().getRound(),
         newest.getView().getPhase().name().replace("PHASE_", "").toLowerCase(Locale.ROOT),
         newest.getConnectedChildren(),

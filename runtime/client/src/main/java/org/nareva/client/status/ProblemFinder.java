@@ -160,14 +160,27 @@ final class ProblemFinder {
     if (downRegionIds.size() == roster.getRegionIds().size()) {
       addCause(CRITICAL, "No round can run", "no region can store a version", "");
     }
-    List<String> unservedIds = downRegionIds.stream().filter(id -> replies.findStandbyId(id).isEmpty()).toList();
- addProblem(WARNING, roster.getRegionIds().stream().flatMap(id -> replies.findStandbyId(id).map(standbyId -> id + " (at " + standbyId + ")").stream()),
-   "A standby serves the sites of", "region", "Start the replicas, or repair the network to them. The sites then return by themselves.");
- addProblem( CRITICAL, unservedIds.stream(), "No leader answers in",
+    List<String> unservedIds =
+        downRegionIds.stream().filter(id -> replies.findStandbyId(id).isEmpty()).toList();
+    addProblem(
+        WARNING,
+        roster.getRegionIds().stream()
+            .flatMap(
+                id ->
+                    replies
+                        .findStandbyId(id)
+                        .map(standbyId -> id + " (at " + standbyId + ")")
+                        .stream()),
+        "A standby serves the sites of",
+        "region",
+        "Start the replicas, or repair the network to them. The sites then return by themselves.");
+    addProblem(
+        CRITICAL,
+        unservedIds.stream(),
+        "No leader answers in",
         "region",
         "%d sites cannot train. Start the replicas, or repair the network to them."
-            .formatted(
-                sites.stream().filter(site -> unservedIds.contains(site.region())).count()));
+            .formatted(sites.stream().filter(site -> unservedIds.contains(site.region())).count()));
     addProblem(
         WARNING,
         listFailedIds(
@@ -225,7 +238,11 @@ final class ProblemFinder {
   private void checkSites(List<String> downRegionIds) {
     addProblem(
         CRITICAL,
-        roster.getRegionIds().stream().filter(id -> (!downRegionIds.contains(id) || replies.findStandbyId(id).isPresent()) && lacksSites(id)),
+        roster.getRegionIds().stream()
+            .filter(
+                id ->
+                    (!downRegionIds.contains(id) || replies.findStandbyId(id).isPresent())
+                        && lacksSites(id)),
         "Fewer than %d sites are online in".formatted(Roster.MIN_REGION_SITES),
         "region",
         "No site there can train until more return.");

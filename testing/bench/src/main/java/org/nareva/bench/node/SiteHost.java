@@ -1,8 +1,5 @@
 package org.nareva.bench.node;
 
-import org.nareva.client.RegionClient;
-
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,7 +13,7 @@ import org.nareva.bench.history.SiteObserver;
 import org.nareva.bench.workload.SiteIndex;
 import org.nareva.bench.workload.SitePlan;
 import org.nareva.bench.workload.Workload;
-import org.nareva.client.GroupClient;
+import org.nareva.client.RegionClient;
 import org.nareva.config.NodeConfig;
 import org.nareva.model.Trainer;
 import org.nareva.monitoring.EventLogs;
