@@ -92,7 +92,6 @@ def list_publications(history):
 def check_versions(history):
     setup, versions = history.setup, history.get_versions()
     signed_records = {event["version"]: event["content"] for event in history["signed_record"]}
-    signing_rosters = {event["version"]: event["roster_hash"] for event in history["manifest"]}
     for version in history["version"]:
         number, time = version["version"], version["t"]
         if versions[number]["hash"] != version["hash"]:
@@ -128,12 +127,9 @@ def check_versions(history):
         if version["round"] and max(copy_counts.values(), default=0) <= setup["regional_count"] // 2:
             yield "C17 served_before_copied", time, f"version {number} on {version['file_holders']}"
         if number in signed_records:
-            roster_hash = signing_rosters.get(number)
-            record_hash, signer_count = max(
-                verify_signed_record(signed_records[number], content)
-                for candidate, content in history.get_rosters().items()
-                if roster_hash in (None, candidate) or roster_hash not in history.get_rosters()
-            )
+            roster_version = parse_message(bytes.fromhex(signed_records[number]))[3][0]
+            roster = list(history.get_rosters().values())[roster_version - 1]
+            record_hash, signer_count = verify_signed_record(signed_records[number], roster)
             if record_hash != version["hash"] or signer_count <= setup["national_count"] // 2:
                 yield (
                     "C17 not_signed",
