@@ -1,7 +1,7 @@
 package org.nareva.replication;
 
-import java.time.Duration;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +29,9 @@ public interface ReplicaGroup extends AutoCloseable {
   /** Returns whether this replica leads, has applied earlier terms, and has a live quorum. */
   boolean isLeader();
 
-  /** Returns the time since a majority last confirmed this replica as its leader, up to 1 minute. */
+  /**
+   * Returns the time since a majority last confirmed this replica as its leader, up to 1 minute.
+   */
   Duration getQuorumAge();
 
   /** Returns the leader that this replica last heard from, or empty during an election. */

@@ -1,8 +1,5 @@
 package org.nareva.simulation;
 
-import org.nareva.aggregator.state.Assignments;
-import java.util.stream.IntStream;
-import org.nareva.aggregator.v1.Round;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,12 +7,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.state.Assignments;
 import org.nareva.aggregator.state.GroupTransitions;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;
@@ -93,7 +93,8 @@ final class Group {
 
   /** Stops every replica, or else only cuts the group off from the national tier. */
   void startOutage(boolean isStopped, long durationMillis) {
-    scheduler.traceEvent("%s is %s for %d ms", id, isStopped ? "stopped" : "detached", durationMillis);
+    scheduler.traceEvent(
+        "%s is %s for %d ms", id, isStopped ? "stopped" : "detached", durationMillis);
     outageStartMillis = scheduler.getNowMillis() - getOutageAgeMillis();
     long endMillis = scheduler.getNowMillis() + durationMillis;
     if (isStopped) {
@@ -135,7 +136,9 @@ final class Group {
         "%s%s commits %s%s round=%d %s"
             .formatted(
                 proposer.name,
-                command.getAdoptedRegionId().isEmpty() ? "" : " for " + command.getAdoptedRegionId(),
+                command.getAdoptedRegionId().isEmpty()
+                    ? ""
+                    : " for " + command.getAdoptedRegionId(),
                 isLeader(proposer) ? "" : "(deposed) ",
                 command.getKindCase(),
                 command.getRound(),

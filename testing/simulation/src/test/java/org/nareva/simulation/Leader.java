@@ -1,6 +1,5 @@
 package org.nareva.simulation;
 
-import org.nareva.aggregator.state.Tier;
 import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import org.nareva.aggregator.state.GroupTransitions;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
@@ -226,7 +226,11 @@ abstract class Leader {
 
   /** Mirrors the client: reserves and uploads at one replica, until there is a receipt. */
   static CompletableFuture<Boolean> deliverOffer(
-      Task task, Supplier<Leader> discovery, String childId, Offer offer, Supplier<Payload> payloadReader) {
+      Task task,
+      Supplier<Leader> discovery,
+      String childId,
+      Offer offer,
+      Supplier<Payload> payloadReader) {
     return task.retryOperation(
         () -> {
           Leader target = discovery.get();

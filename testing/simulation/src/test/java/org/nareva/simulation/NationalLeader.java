@@ -1,14 +1,10 @@
 package org.nareva.simulation;
 
-import org.nareva.aggregator.state.Assignments;
-import org.nareva.aggregator.state.AssignmentPolicy;
-import java.util.LinkedHashSet;
-import org.nareva.protocol.v1.HostNotice;
-import org.nareva.protocol.v1.Assignment;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +14,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.state.Action;
+import org.nareva.aggregator.state.AssignmentPolicy;
+import org.nareva.aggregator.state.Assignments;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.NationalPolicy;
@@ -39,9 +37,11 @@ import org.nareva.documents.Unmasking;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Approvals;
+import org.nareva.protocol.v1.Assignment;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.HostNotice;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
@@ -108,12 +108,14 @@ final class NationalLeader extends Leader {
   }
 
   /** Only a region's assignee counts as its voice, and gets its directive. */
-  CompletableFuture<RoundView> handleGroupReport(String regionId, String groupId, ChildReport report) {
+  CompletableFuture<RoundView> handleGroupReport(
+      String regionId, String groupId, ChildReport report) {
     Assignment assignment = Assignments.getAssignment(state.getRound(), regionId);
     boolean isAssignee = Assignments.getAssigneeId(regionId, assignment).equals(groupId);
     if (regionId.equals(groupId) && world.federation.hasStandbys) {
       AssignmentPolicy.Availability previous = availabilities.get(groupId);
-      AssignmentPolicy.Availability next = AssignmentPolicy.recordReport(previous, report, getNowNanos());
+      AssignmentPolicy.Availability next =
+          AssignmentPolicy.recordReport(previous, report, getNowNanos());
       availabilities.put(groupId, next);
       if (previous == null || previous.sinceNanos() != next.sinceNanos() || !isAssignee) {
         raiseSignal();

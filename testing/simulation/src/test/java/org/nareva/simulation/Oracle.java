@@ -1,6 +1,5 @@
 package org.nareva.simulation;
 
-import org.nareva.protocol.v1.Assignment;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -20,6 +19,7 @@ import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.config.Roster;
+import org.nareva.protocol.v1.Assignment;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.ManifestRegion;
@@ -239,7 +239,9 @@ final class Oracle {
     if (round.getPhase() == Phase.PHASE_SEALED) {
       checkSiteCount(accepted.size(), MIN_SITE_COUNT, "the sealed list of " + groupId);
     }
-    if (round.getNumber() == before.getNumber() && before.getPhase() == Phase.PHASE_SEALED && !hasMoved) {
+    if (round.getNumber() == before.getNumber()
+        && before.getPhase() == Phase.PHASE_SEALED
+        && !hasMoved) {
       scheduler.checkRule(
           Rule.P6_RECEIPT,
           accepted.equals(getAcceptedHeaders(before)),
@@ -266,9 +268,13 @@ final class Oracle {
               && !assignment.equals(before.getChildren(index).getAssignment());
       if (hasMoved) {
         scheduler.incrementCounter(
-            assignment.getStandbyId().isEmpty() ? "region moved home"
-                : assignment.getIsListFinal() ? "region moved with a final list"
-                : assignment.getRequiredSiteIdsCount() > 0 ? "region moved with receipts" : "region moved");
+            assignment.getStandbyId().isEmpty()
+                ? "region moved home"
+                : assignment.getIsListFinal()
+                    ? "region moved with a final list"
+                    : assignment.getRequiredSiteIdsCount() > 0
+                        ? "region moved with receipts"
+                        : "region moved");
       }
       if (hasMoved || !assignment.getStandbyId().isEmpty()) {
         movedRounds.add(key);

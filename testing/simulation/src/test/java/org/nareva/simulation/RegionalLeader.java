@@ -1,22 +1,17 @@
 package org.nareva.simulation;
 
-import org.nareva.aggregator.state.Assignments;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
-import org.nareva.protocol.v1.HostNotice;
-import org.nareva.protocol.v1.Reason;
-import org.nareva.aggregator.v1.GroupState;
-import org.nareva.config.Schedule;
-import org.nareva.protocol.RefusedException;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.state.Action;
+import org.nareva.aggregator.state.Assignments;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.GrantPolicy;
 import org.nareva.aggregator.state.Liveness;
@@ -24,16 +19,21 @@ import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.RegionalPolicy;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.client.RoundSubscription;
 import org.nareva.config.Identity;
 import org.nareva.config.Member;
+import org.nareva.config.Schedule;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.SiteHeader;
 import org.nareva.documents.VersionSignatures;
+import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.GrantRequest;
+import org.nareva.protocol.v1.HostNotice;
 import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReceiptBatch;
 import org.nareva.protocol.v1.RoundDirective;
 import org.nareva.protocol.v1.RoundView;
@@ -59,7 +59,8 @@ final class RegionalLeader extends Leader {
   private RoundDirective directive = RoundDirective.getDefaultInstance();
   private RoundView nationalView = RoundView.getDefaultInstance();
 
-  RegionalLeader(World world, Group group, String name, String regionId, @Nullable RegionalLeader home) {
+  RegionalLeader(
+      World world, Group group, String name, String regionId, @Nullable RegionalLeader home) {
     super(world, group, name);
     this.regionId = regionId;
     this.home = home;
@@ -127,7 +128,13 @@ final class RegionalLeader extends Leader {
     }
     inputs =
         new RegionalPolicy.Inputs(
-            world.roster, regionId, group.id, nationalView, /* isLate= */ false, directive, liveness);
+            world.roster,
+            regionId,
+            group.id,
+            nationalView,
+            /* isLate= */ false,
+            directive,
+            liveness);
     report = RegionalPolicy.createReport(state.getRound(), inputs);
     return RegionalPolicy.decide(state.getRound(), inputs);
   }
@@ -137,8 +144,7 @@ final class RegionalLeader extends Leader {
     return switch ((Action.Regional) action) {
       case Action.CopyVersionFiles _,
           Action.CheckReceipts _,
-          Action.UploadTrial _,
-          Action.RequestHandover _ ->
+          Action.UploadTrial _ ->
           throw new IllegalStateException("RegionalPolicy does not return " + action);
       case Action.FetchModelAndOpen _ ->
           commitCommand(addBaseVersion(RegionalPolicy.createOpening(state.getRound(), inputs)));
@@ -163,7 +169,10 @@ final class RegionalLeader extends Leader {
     Command command =
         Commands.forChild(offer.getRound(), regionId)
             .setStandbyId(home == null ? "" : group.id)
-            .setRecordReceipts(ReceiptBatch.newBuilder().setAssignmentNumber(getAssignmentNumber()).addSiteIds(childId))
+            .setRecordReceipts(
+                ReceiptBatch.newBuilder()
+                    .setAssignmentNumber(getAssignmentNumber())
+                    .addSiteIds(childId))
             .build();
     return loop.callOnce(
             name + " RecordReceipts", () -> group.discoverNationalLeader().commitCommand(command))
@@ -234,7 +243,8 @@ final class RegionalLeader extends Leader {
         () -> deliverOffer(task, group::discoverNationalLeader, regionId, offer, () -> summary),
         _ -> outcome.complete(Commands.forRound(number).setConfirmDelivery(Commands.MARKER)),
         refusal -> outcome.complete(Commands.forRound(number).setRefuse(refusal.getRefusal())));
-    return outcome.thenCompose(command -> commitCommand(command.setAssignmentNumber(offer.getAssignmentNumber()).build()));
+    return outcome.thenCompose(
+        command -> commitCommand(command.setAssignmentNumber(offer.getAssignmentNumber()).build()));
   }
 
   private long getAssignmentNumber() {
@@ -256,7 +266,8 @@ final class RegionalLeader extends Leader {
     return new CompletableFuture<>();
   }
 
-  private CompletableFuture<Boolean> handOver(Group host, Action.RequestHandover request, Task task) {
+  private CompletableFuture<Boolean> handOver(
+      Group host, Action.RequestHandover request, Task task) {
     Round round = ((RegionalLeader) host.discoverLeader()).getRound(regionId);
     if (round.getNumber() != request.round()
         || !Assignments.keepsPayloads(round)
@@ -279,7 +290,8 @@ final class RegionalLeader extends Leader {
         () ->
             loop.callWithRetry(
                 name + " Report",
-                () -> group.discoverNationalLeader().handleGroupReport(regionId, group.id, stamped)),
+                () ->
+                    group.discoverNationalLeader().handleGroupReport(regionId, group.id, stamped)),
         view -> {
           if (!view.getNotice().equals(nationalNotice)
               || view.getDirective().getSealRule() != directive.getSealRule()

@@ -40,7 +40,8 @@ final class Scheduler {
   private long nextSequence;
 
   /** Appends to {@code trace} unless it is null. */
-  Scheduler(long seed, boolean hasStandbys, @Nullable Mutation mutation, @Nullable List<String> trace) {
+  Scheduler(
+      long seed, boolean hasStandbys, @Nullable Mutation mutation, @Nullable List<String> trace) {
     this.random = new SplittableRandom(seed);
     this.mutation = mutation;
     this.trace = trace;

@@ -1,19 +1,18 @@
 package org.nareva.simulation;
 
-import org.nareva.aggregator.state.Assignments;
-import java.util.Map;
-import org.nareva.protocol.v1.Assignment;
-import org.nareva.config.Schedule;
 import com.google.common.base.Preconditions;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.state.Assignments;
 import org.nareva.client.RoundSubscription;
 import org.nareva.config.Member;
+import org.nareva.config.Schedule;
 import org.nareva.documents.PayloadKind;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.ShareSealing;
@@ -24,6 +23,7 @@ import org.nareva.masking.Ring;
 import org.nareva.privacy.Release;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Assignment;
 import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.GrantRequest;
@@ -119,14 +119,17 @@ final class SimulatedSite {
 
   /** Asks the other hosts while the assignee is silent, or has lost the national tier. */
   private void searchAssignment() {
-    boolean isSilent = scheduler.getNowMillis() - answeredAtMillis >= Schedule.SEARCH_DELAY.toMillis();
+    boolean isSilent =
+        scheduler.getNowMillis() - answeredAtMillis >= Schedule.SEARCH_DELAY.toMillis();
     for (Group host : world.listHosts(member.group())) {
       if ((isSilent || isDetached) && !host.equals(getAssignee())) {
         search.runOperation(
             () ->
                 search.callOnce(
                     id + " GetStatus",
-                    () -> CompletableFuture.completedFuture(((RegionalLeader) host.discoverLeader()).getRound(member.group()))),
+                    () ->
+                        CompletableFuture.completedFuture(
+                            ((RegionalLeader) host.discoverLeader()).getRound(member.group()))),
             round -> followAssignment(round.getNumber(), round.getAssignment()),
             _ -> {});
       }
@@ -154,7 +157,9 @@ final class SimulatedSite {
                 () -> {
                   Group host = getAssignee();
                   return heartbeat
-                      .callOnce(id + " Report", () -> host.discoverLeader(member.group()).handleReport(id, report))
+                      .callOnce(
+                          id + " Report",
+                          () -> host.discoverLeader(member.group()).handleReport(id, report))
                       .thenApply(answer -> Map.entry(host.id, answer));
                 }),
         reply -> {
@@ -162,7 +167,8 @@ final class SimulatedSite {
           answeredAtMillis = scheduler.getNowMillis();
           isDetached = answer.getNotice().getIsDetached();
           followAssignment(answer.getRound(), answer.getAssignment());
-          if (Assignments.getAssigneeId(member.group(), answer.getAssignment()).equals(reply.getKey())
+          if (Assignments.getAssigneeId(member.group(), answer.getAssignment())
+                  .equals(reply.getKey())
               && RoundSubscription.isLater(answer, view)) {
             adoptView(world.adversary.rewriteView(member, answer));
           }
@@ -319,7 +325,8 @@ final class SimulatedSite {
       return;
     }
     worker.runOperation(
-        () -> Leader.deliverOffer(worker, this::discoverLeader, id, offer, () -> sendPayload(offer)),
+        () ->
+            Leader.deliverOffer(worker, this::discoverLeader, id, offer, () -> sendPayload(offer)),
         _ -> {
           world.oracle.recordReceipt(member.group(), entry.signedHeader());
           if (scheduler.mutation == Mutation.DELETE_PAYLOAD_AT_RECEIPT) {

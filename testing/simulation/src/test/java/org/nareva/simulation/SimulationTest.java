@@ -92,7 +92,8 @@ class SimulationTest {
   void oracleDetectsMutation(Mutation mutation) {
     Optional<Outcome> detection =
         LongStream.range(0, MAX_SEEDS_PER_MUTATION)
-            .filter(seed -> mutation.needsStandbys() == selectFederation(federations, seed).hasStandbys)
+            .filter(
+                seed -> mutation.needsStandbys() == selectFederation(federations, seed).hasStandbys)
             .mapToObj(seed -> runSchedule(federations, seed, mutation, null))
             .filter(
                 outcome ->

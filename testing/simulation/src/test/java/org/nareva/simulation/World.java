@@ -1,12 +1,12 @@
 package org.nareva.simulation;
 
-import java.util.TreeMap;
-import java.util.Collections;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.config.Roster;

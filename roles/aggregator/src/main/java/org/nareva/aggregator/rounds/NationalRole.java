@@ -1,6 +1,5 @@
 package org.nareva.aggregator.rounds;
 
-import org.nareva.aggregator.state.GrantPolicy;
 import io.grpc.BindableService;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -36,6 +35,7 @@ import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.AssignmentPolicy;
 import org.nareva.aggregator.state.Assignments;
 import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.GrantPolicy;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.NationalPolicy;
 import org.nareva.aggregator.state.NationalTally;

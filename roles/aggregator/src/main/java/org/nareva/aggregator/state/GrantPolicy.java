@@ -1,6 +1,5 @@
 package org.nareva.aggregator.state;
 
-import org.nareva.protocol.v1.RoundDirective;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RegionProgress;
+import org.nareva.protocol.v1.RoundDirective;
 
 /**
  * Decides whether a site may pay now. The national leader gives each region a lease while the round
@@ -99,7 +99,10 @@ public final class GrantPolicy {
     }
     return maxMillis > 0
         ? directive.toBuilder().setLeaseMillis(maxMillis).build()
-        : directive.toBuilder().clearLeaseMillis().setDenial("the national leader does not hear its peers").build();
+        : directive.toBuilder()
+            .clearLeaseMillis()
+            .setDenial("the national leader does not hear its peers")
+            .build();
   }
 
   /** Returns the site's entry, unless nothing can make it pay in the requested round any more. */

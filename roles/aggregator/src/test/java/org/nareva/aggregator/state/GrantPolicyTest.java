@@ -1,6 +1,5 @@
 package org.nareva.aggregator.state;
 
-import org.nareva.protocol.v1.RoundDirective;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -16,6 +15,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundDirective;
 
 /** A region of exactly 8 sites, in which c0 asks for a grant. */
 class GrantPolicyTest {
@@ -40,7 +40,8 @@ class GrantPolicyTest {
     RoundDirective directive = RoundDirective.newBuilder().setLeaseMillis(1500).build();
 
     assertThat(GrantPolicy.limitLease(directive, Duration.ofMillis(200))).isEqualTo(directive);
-    assertThat(GrantPolicy.limitLease(directive, Duration.ofMillis(1000)).getLeaseMillis()).isEqualTo(800);
+    assertThat(GrantPolicy.limitLease(directive, Duration.ofMillis(1000)).getLeaseMillis())
+        .isEqualTo(800);
     RoundDirective expired = GrantPolicy.limitLease(directive, Duration.ofMillis(1800));
     assertThat(expired.getLeaseMillis()).isZero();
     assertThat(expired.getDenial()).contains("peers");
