@@ -52,6 +52,10 @@ final class RegionalLeader extends Leader {
   private final @Nullable RegionalLeader home;
 
   private final Map<String, RegionalLeader> adoptions = new TreeMap<>();
+
+  /** Each still answers for a second, which stands for the last view that its streams carry. */
+  private final Map<String, RegionalLeader> endedAdoptions = new TreeMap<>();
+
   private HostNotice nationalNotice = HostNotice.getDefaultInstance();
   private long answeredAtNanos;
   private ChildReport report = ChildReport.getDefaultInstance();
@@ -69,10 +73,11 @@ final class RegionalLeader extends Leader {
   }
 
   RegionalLeader getRegionLeader(String id) {
-    if (!id.equals(regionId) && !adoptions.containsKey(id)) {
+    RegionalLeader leader = id.equals(regionId) ? this : adoptions.getOrDefault(id, endedAdoptions.get(id));
+    if (leader == null) {
       throw new RefusedException(Reason.ROUND_NOT_READY, "this group has not adopted " + id);
     }
-    return adoptions.getOrDefault(id, this);
+    return leader;
   }
 
   /** Returns this replica's round for a region, whether or not it serves that region now. */
@@ -106,7 +111,10 @@ final class RegionalLeader extends Leader {
     requiredIds.addAll(nationalNotice.getAdoptedRegionIdsList());
     for (String id : List.copyOf(adoptions.keySet())) {
       if (!requiredIds.remove(id)) {
-        adoptions.remove(id).stop();
+        RegionalLeader ended = adoptions.remove(id);
+        ended.stop();
+        endedAdoptions.put(id, ended);
+        loop.runAfter(1000, () -> endedAdoptions.remove(id, ended));
       }
     }
     for (String id : requiredIds) {
