@@ -26,6 +26,8 @@ public final class Mask {
   /** For a single stream, the word offset of each segment so far; guarded by itself. */
   private final @Nullable List<Long> segmentOffsets;
 
+  private int @Nullable [] sumWeights;
+
   public Mask(Modulus modulus, byte[] seed) {
     this(modulus, seed, null);
   }
@@ -72,11 +74,11 @@ public final class Mask {
   }
 
   /**
-   * Returns the sum mod q of {@code a * key} over the whole groups that cover {@code segment}. It
-   * expands {@code a} again but runs no NTT, so it checks a computed mask. docs/design/masking.md
-   * has the derivation.
+   * Returns whether {@code a * key} adds up to {@code sum}, mod q, over {@code segment}, which
+   * consists of whole groups. It expands {@code a} again but runs no NTT, so it checks a computed
+   * mask. docs/design/masking.md has the derivation.
    */
-  int computeChecksum(int[] key, Segment segment) {
+  boolean hasChecksum(int[] key, Segment segment, long sum) {
     Keystream publicStream = createPublicStream(segment);
     int[] words = new int[GROUP_LENGTH];
     long[] wordSums = new long[GROUP_LENGTH];
@@ -86,7 +88,7 @@ public final class Mask {
         accumulateBlock(words, wordSums, first);
       }
     }
-    int[] weights = ntt.computeSumWeights();
+    int[] weights = getSumWeights();
     long checksum = 0;
     for (int entry = 0; entry < Ring.DEGREE; entry++) {
       long entrySum = 0;
@@ -96,7 +98,14 @@ public final class Mask {
       checksum +=
           modulus.multiply(modulus.reduce(entrySum), modulus.multiply(key[entry], weights[entry]));
     }
-    return modulus.reduce(checksum);
+    return modulus.reduce(checksum - sum) == 0;
+  }
+
+  private synchronized int[] getSumWeights() {
+    if (sumWeights == null) {
+      sumWeights = ntt.computeSumWeights();
+    }
+    return sumWeights;
   }
 
   private Keystream createPublicStream(Segment segment) {

@@ -59,14 +59,36 @@ public final class Vectors {
     return i;
   }
 
+  /** Returns the exact squared norm of {@code values[0, count)}, mod 2^64. */
+  public static long computeSquaredNorm(int[] values, int count) {
+    long sum = 0;
+    for (int start = 0; start < count; start += Ring.DEGREE) {
+      sum += sumSquares(values, start, Math.min(start + Ring.DEGREE, count));
+    }
+    return sum;
+  }
+
   /** Returns whether no value is NaN or infinite. */
   public static boolean isFinite(float[] values) {
-    for (int start = 0; start < values.length; start += Ring.DEGREE) {
-      if (!isRangeFinite(values, start, Math.min(start + Ring.DEGREE, values.length))) {
+    return isFinite(values, values.length);
+  }
+
+  /** As {@link #isFinite(float[])}, for the first {@code count} values. */
+  public static boolean isFinite(float[] values, int count) {
+    for (int start = 0; start < count; start += Ring.DEGREE) {
+      if (!isRangeFinite(values, start, Math.min(start + Ring.DEGREE, count))) {
         return false;
       }
     }
     return true;
+  }
+
+  private static long sumSquares(int[] values, int start, int end) {
+    long sum = 0;
+    for (int i = start; i < end; i++) {
+      sum += (long) values[i] * values[i];
+    }
+    return sum;
   }
 
   private static long computeBlockSum(int[] values, int first) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.nareva.masking.Ring.DEGREE;
 
+import java.util.List;
+import java.util.ArrayList;
 import java.math.BigInteger;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -47,28 +49,33 @@ class MaskTest {
 
   @ParameterizedTest
   @MethodSource(Fixtures.EDGE_MODULI)
-  void expandedMaskMatchesTheMaskAndItsChecksumAndAppliesOnce(Modulus modulus) {
+  void segmentMaskerPacksTheMaskedVectorAndDetectsAWrongMask(Modulus modulus) {
     int q = modulus.getValue();
     Mask mask = new Mask(modulus, Fixtures.SPEC_HASH);
     int[] key = mask.sampleKey(random);
-    int[] values = random.ints(11 * DEGREE, -q / 2, q / 2).toArray();
-    values[0] = 1 - q;
-    values[1] = q - 1;
+    int[] values = random.ints(Segment.LENGTH + 11 * DEGREE, 1 - q, q).toArray();
     int[] expected = values.clone();
     mask.apply(expected, key);
-    byte[] storage = new byte[Integer.BYTES * values.length];
-    var expanded = new ExpandedMask(modulus, Fixtures.SPEC_HASH, key, values.length, storage);
+    var packing = new Packing(modulus);
+    var fingerprint = new Fingerprint(modulus, Fixtures.SPEC_HASH);
+    ByteBuffer packed = ByteBuffer.allocate((int) packing.getPackedSize(values.length));
 
-    for (int start = 0; start < values.length; start += DEGREE) {
-      int[] block = Arrays.copyOfRange(values, start, start + DEGREE);
-      expanded.applyNext(block, DEGREE);
-      assertThat(block).isEqualTo(Arrays.copyOfRange(expected, start, start + DEGREE));
+    List<SegmentMasker> maskers = new ArrayList<>();
+    for (Segment segment : Segment.split(values.length)) {
+      maskers.add(new SegmentMasker(mask, key, segment, packing, fingerprint));
+      for (int start = segment.start(); start < segment.end(); start += Mask.GROUP_LENGTH) {
+        int end = Math.min(start + Mask.GROUP_LENGTH, segment.end());
+        maskers.getLast().maskNext(Arrays.copyOfRange(values, start, end), end - start, packed);
+      }
     }
-    long maskSum =
-        IntStream.of(expected).asLongStream().sum() - IntStream.of(values).asLongStream().sum();
-    assertThat(expanded.getChecksum()).isEqualTo(modulus.reduce(maskSum));
-    assertThatExceptionOfType(BufferUnderflowException.class)
-        .isThrownBy(() -> expanded.applyNext(values, DEGREE));
+
+    int[] actual = new int[values.length];
+    packing.unpack(packed.flip(), actual, 0, actual.length);
+    assertThat(Arrays.mismatch(actual, expected)).isEqualTo(-1);
+    assertThat(maskers.stream().map(SegmentMasker::finishSegment).reduce(fingerprint::add))
+        .hasValue(fingerprint.compute(expected));
+    key[7] = (key[7] + 1) % q;
+    assertThatIllegalStateException().isThrownBy(maskers.getLast()::finishSegment);
   }
 
   @Test

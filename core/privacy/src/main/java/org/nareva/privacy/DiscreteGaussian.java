@@ -24,7 +24,6 @@ final class DiscreteGaussian {
   private static final int TRIAL_BITS = 10;
   private static final int TRIAL_SHIFT = 20;
   private static final int SLOPE_BITS = 16;
-  private static final int CHUNK_LENGTH = 2048;
 
   /** Stands for a proposal that is rejected or undecided. No sample is this large. */
   static final int NO_SAMPLE = Integer.MAX_VALUE;
@@ -63,18 +62,15 @@ final class DiscreteGaussian {
     return cachedSampler;
   }
 
-  /** Overwrites each of {@code values} with an independent sample. */
-  void fillSamples(int[] values, Keystream random) {
-    int[] bucketWords = new int[CHUNK_LENGTH];
-    int[] offsetWords = new int[CHUNK_LENGTH];
-    int[] samples = new int[CHUNK_LENGTH];
-    for (int start = 0; start < values.length; start += CHUNK_LENGTH) {
-      random.fillInts(bucketWords, 0, CHUNK_LENGTH);
-      random.fillInts(offsetWords, 0, CHUNK_LENGTH);
-      screenProposals(bucketWords, offsetWords, samples);
-      completeSamples(bucketWords, offsetWords, samples, random);
-      System.arraycopy(samples, 0, values, start, Math.min(CHUNK_LENGTH, values.length - start));
-    }
+  /**
+   * Overwrites each of {@code samples} with an independent sample. The other two arrays have the
+   * same length, and are scratch space.
+   */
+  void fillSamples(int[] samples, int[] bucketWords, int[] offsetWords, Keystream random) {
+    random.fillInts(bucketWords, 0, samples.length);
+    random.fillInts(offsetWords, 0, samples.length);
+    screenProposals(bucketWords, offsetWords, samples);
+    completeSamples(bucketWords, offsetWords, samples, random);
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.nareva.privacy;
 
+import org.nareva.masking.Vectors;
 import java.util.Arrays;
 import org.nareva.masking.Keystream;
 import org.nareva.masking.Ring;
@@ -41,16 +42,6 @@ public final class Release {
     return Ring.getPaddedLength(dimension + 1);
   }
 
-  /**
-   * Replaces the first step of {@link #create} after a failed training: overwrites {@code rounded}
-   * with a zero update, and the whole clip norm in the failure coordinate. That norm is below B, so
-   * the release costs the same as any other.
-   */
-  public static void encodeFailure(int[] rounded, Calibration calibration) {
-    Arrays.fill(rounded, 0);
-    rounded[calibration.dimension()] = calibration.getGrid();
-  }
-
   /** Returns the noised number of failed trainings in {@code aggregate}, a sum of releases. */
   public static double estimateFailureCount(int[] aggregate, Calibration calibration) {
     return aggregate[calibration.dimension()] * calibration.getUnit();
@@ -61,8 +52,7 @@ public final class Release {
    * No branch or address depends on its values.
    */
   public static void addNoise(int[] rounded, Calibration calibration, Keystream random) {
-    new NoiseVector(calibration.sigma(), new int[rounded.length], random)
-        .addTo(rounded, calibration);
+    new NoiseStream(calibration, random).addTo(rounded, rounded.length);
   }
 
   /**
@@ -71,38 +61,58 @@ public final class Release {
    */
   public static void roundUpdate(
       int[] rounded, float[] update, double clipNorm, double weight, Keystream random) {
-    Accountant.checkPositive("clipNorm", clipNorm);
-    if (!(weight > 0 && weight <= 1)) {
-      throw new IllegalArgumentException("weight must be in (0, 1], got " + weight);
-    }
-    // No sum of squared floats overflows a double, so only NaN or infinity fails this check.
-    double norm = Math.sqrt(computeSquaredNorm(update));
-    if (!Double.isFinite(norm)) {
-      throw new IllegalArgumentException("update contains NaN or infinity");
-    }
-    double scale =
-        norm == 0 ? 0 : weight * Calibration.computeGrid(update.length) / Math.max(norm, clipNorm);
-    int paddedLength = getLength(update.length);
+    int dimension = update.length;
+    double scale = computeScale(dimension, computeSquaredNorm(update, dimension), clipNorm, weight);
+    int paddedLength = getLength(dimension);
     if (rounded.length != paddedLength) {
       throw new IllegalArgumentException(
           "release length must be " + paddedLength + ", got " + rounded.length);
     }
-    Arrays.fill(rounded, update.length, paddedLength, 0);
-    long maxSquaredNorm = Calibration.computeMaxSquaredNorm(update.length);
-    long squaredNorm;
-    // An attempt fails with probability at most exp(-1/2), and usually almost never.
+    Arrays.fill(rounded, dimension, paddedLength, 0);
     do {
-      squaredNorm = roundRandomly(update, scale, rounded, random);
-    } while (squaredNorm > maxSquaredNorm);
+      roundRandomly(update, dimension, scale, rounded, random);
+    } while (!isWithinBound(dimension, Vectors.computeSquaredNorm(rounded, dimension)));
   }
 
-  /** Independent partial sums let C2 vectorize; it may not reorder a single sum of doubles. */
-  private static double computeSquaredNorm(float[] update) {
-    double[] sums = new double[CHUNK_LENGTH];
-    for (int start = 0; start < update.length; start += CHUNK_LENGTH) {
-      addSquares(update, start, Math.min(CHUNK_LENGTH, update.length - start), sums);
+  /** Returns the factor from an update of {@code squaredNorm} to its clipped values on the grid. */
+  public static double computeScale(
+      int dimension, double squaredNorm, double clipNorm, double weight) {
+    Accountant.checkPositive("clipNorm", clipNorm);
+    checkWeight(weight);
+    // No sum of squared floats overflows a double, so only NaN or infinity fails this check.
+    double norm = Math.sqrt(squaredNorm);
+    if (!Double.isFinite(norm)) {
+      throw new IllegalArgumentException("update contains NaN or infinity");
     }
-    return Arrays.stream(sums).sum();
+    return norm == 0 ? 0 : weight * Calibration.computeGrid(dimension) / Math.max(norm, clipNorm);
+  }
+
+  /**
+   * Returns whether a rounded update with the exact {@code squaredNorm} may be released. Otherwise
+   * it must be rounded again, which has probability at most exp(-1/2).
+   */
+  public static boolean isWithinBound(int dimension, long squaredNorm) {
+    return squaredNorm <= Calibration.computeMaxSquaredNorm(dimension);
+  }
+
+  static void checkWeight(double weight) {
+    if (!(weight > 0 && weight <= 1)) {
+      throw new IllegalArgumentException("weight must be in (0, 1], got " + weight);
+    }
+  }
+
+  /** Returns the squared norm of {@code update[0, count)}. */
+  public static double computeSquaredNorm(float[] update, int count) {
+    // Independent partial sums let C2 vectorize; it may not reorder a single sum of doubles.
+    double[] sums = new double[CHUNK_LENGTH];
+    for (int start = 0; start < count; start += CHUNK_LENGTH) {
+      addSquares(update, start, Math.min(CHUNK_LENGTH, count - start), sums);
+    }
+    double total = 0;
+    for (double sum : sums) {
+      total += sum;
+    }
+    return total;
   }
 
   private static void addSquares(float[] update, int start, int count, double[] sums) {
@@ -112,16 +122,17 @@ public final class Release {
     }
   }
 
-  /** Returns the exact squared norm of {@code rounded}. */
-  private static long roundRandomly(float[] update, double scale, int[] rounded, Keystream random) {
-    long squaredNorm = 0;
-    for (int start = 0; start < update.length; start += CHUNK_LENGTH) {
-      int end = Math.min(start + CHUNK_LENGTH, update.length);
+  /**
+   * Stores {@code update[0, count)} times {@code scale}, rounded at random without bias. No branch or
+   * address depends on a finite value.
+   */
+  public static void roundRandomly(
+      float[] update, int count, double scale, int[] rounded, Keystream random) {
+    for (int start = 0; start < count; start += CHUNK_LENGTH) {
+      int end = Math.min(start + CHUNK_LENGTH, count);
       random.fillInts(rounded, start, end - start);
       roundChunk(update, scale, rounded, start, end);
-      squaredNorm += sumSquares(rounded, start, end);
     }
-    return squaredNorm;
   }
 
   /** Replaces each random word by its value, rounded with that word as dither in (-1/2, 1/2). */
@@ -129,13 +140,5 @@ public final class Release {
     for (int i = start; i < end; i++) {
       words[i] = (int) Math.rint(update[i] * scale + (words[i] | 1) * 0x1p-32);
     }
-  }
-
-  private static long sumSquares(int[] values, int start, int end) {
-    long sum = 0;
-    for (int i = start; i < end; i++) {
-      sum += (long) values[i] * values[i];
-    }
-    return sum;
   }
 }

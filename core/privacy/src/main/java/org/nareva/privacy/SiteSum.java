@@ -26,19 +26,6 @@ public final class SiteSum {
     this.values = values;
   }
 
-  /**
-   * Wraps the finite result of a trainer that is trusted to have clipped each patient's term, and
-   * scales it by the site's {@code weight} in (0, 1].
-   */
-  public static SiteSum fromTrustedUpdate(float[] update, double clipNorm, double weight) {
-    if (!(weight > 0 && weight <= 1)) {
-      throw new IllegalArgumentException("weight must be in (0, 1], got " + weight);
-    }
-    double[] values = new double[update.length];
-    Arrays.setAll(values, index -> weight * update[index] / clipNorm);
-    return new SiteSum(IntStream.range(0, update.length).toArray(), values);
-  }
-
   /** Returns the sum of this and {@code other}, which have no coordinate in common. */
   public SiteSum concatenate(SiteSum other) {
     return new SiteSum(
@@ -55,26 +42,35 @@ public final class SiteSum {
 
   /** Clamps, projects and rounds this sum. Coordinates that {@code consumer} does not get are 0. */
   public void roundValues(Calibration calibration, ValueConsumer consumer) {
-    if (!calibration.query().hasPatientUnit()) {
-      throw new IllegalArgumentException(
-          "a sum over patients cannot answer " + calibration.query());
-    }
-    double step = calibration.quantizationStep();
-    // Statistics are only projected, which keeps their ratios and implies the same limit.
-    double limit =
-        calibration.query() == Query.PATIENT_STATISTICS
-            ? 0x1p100
-            : step * calibration.getValueLimit();
+    double limit = computeLimit(calibration);
     int grid = calibration.getGrid();
     double[] clamped = new double[values.length];
     for (int position = 0; position < values.length; position++) {
       clamped[position] = Math.clamp(grid * values[position], -limit, limit);
     }
-    double norm = Math.sqrt(sumSquares(clamped, 0, clamped.length));
-    double factor = Math.min(1, step * PatientParameters.computeNormLimit(calibration) / norm);
+    double factor = computeFactor(calibration, sumSquares(clamped, 0, clamped.length));
     for (int position = 0; position < values.length; position++) {
       consumer.accept(indices[position], Math.round(factor * clamped[position]));
     }
+  }
+
+  /** Returns the magnitude to which a value is clamped, in grid units. */
+  static double computeLimit(Calibration calibration) {
+    if (!calibration.query().hasPatientUnit()) {
+      throw new IllegalArgumentException(
+          "a sum over patients cannot answer " + calibration.query());
+    }
+    // Statistics are only projected, which keeps their ratios and implies the same limit.
+    return calibration.query() == Query.PATIENT_STATISTICS
+        ? 0x1p100
+        : (double) calibration.quantizationStep() * calibration.getValueLimit();
+  }
+
+  /** Returns the factor that projects a clamped sum of {@code squaredNorm}, in grid units. */
+  static double computeFactor(Calibration calibration, double squaredNorm) {
+    double normLimit =
+        calibration.quantizationStep() * PatientParameters.computeNormLimit(calibration);
+    return Math.min(1, normLimit / Math.sqrt(squaredNorm));
   }
 
   /**
@@ -96,8 +92,8 @@ public final class SiteSum {
   }
 
   /** Completes a release from the noised, quantized remainders, since Q(w + K g) = Q(w) + g. */
-  public static void addQuotients(int[] release, int[] quotients) {
-    for (int i = 0; i < release.length; i++) {
+  public static void addQuotients(int[] release, int[] quotients, int count) {
+    for (int i = 0; i < count; i++) {
       release[i] += quotients[i];
     }
   }

@@ -130,7 +130,7 @@ class DiscreteGaussianTest {
 
   private int[] sampleValues(int sigma, int count) {
     int[] values = new int[count];
-    DiscreteGaussian.of(sigma).fillSamples(values, random);
+    DiscreteGaussian.of(sigma).fillSamples(values, new int[values.length], new int[values.length], random);
     return values;
   }
 

@@ -2,6 +2,7 @@ package org.nareva.privacy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -74,7 +75,15 @@ class PatientSumTest {
         Calibration.compute(query, sumRange, DIMENSION, siteCount, siteCount, ALLOWANCE);
     float[] update = new float[DIMENSION];
     Arrays.fill(update, 0, valueCount, -Float.MAX_VALUE);
-    SiteSum sum = SiteSum.fromTrustedUpdate(update, 1, 1);
+    var sum =
+        new SiteSum(
+            IntStream.range(0, DIMENSION).toArray(),
+            IntStream.range(0, DIMENSION).mapToDouble(index -> update[index]).toArray());
+    var trusted = new TrustedSum(calibration, 1, 1);
+    int[] trustedRemainders = new int[DIMENSION];
+    int[] trustedQuotients = new int[DIMENSION];
+    double squaredNorm = trusted.computeSquaredNorm(update, DIMENSION);
+    trusted.splitChunk(update, DIMENSION, squaredNorm, trustedRemainders, trustedQuotients);
     int[] remainders = new int[Release.getLength(DIMENSION)];
     int[] quotients = sum.splitValues(calibration, remainders);
     long step = calibration.quantizationStep();
@@ -86,6 +95,7 @@ class PatientSumTest {
         calibration,
         (index, value) -> {
           assertThat(quotients[index] * step + remainders[index]).isEqualTo(value);
+          assertThat(trustedQuotients[index] * step + trustedRemainders[index]).isEqualTo(value);
           double signal = siteCount * ((double) value / (double) step);
           assertThat(Math.abs(signal) + 11.7 * deviation).isLessThan(calibration.modulus() / 2.0);
           total[index] = (int) random.nextGaussian(signal, deviation);

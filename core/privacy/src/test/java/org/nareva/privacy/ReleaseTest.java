@@ -110,7 +110,12 @@ class ReleaseTest {
     int[] expected = new int[Ring.getPaddedLength(update.length)];
     Release.roundUpdate(expected, update, 1, 1, sameRandom);
     int[] noise = new int[expected.length];
-    DiscreteGaussian.of(calibration.sigma()).fillSamples(noise, sameRandom);
+    int[] block = new int[Ring.DEGREE];
+    for (int start = 0; start < noise.length; start += block.length) {
+      DiscreteGaussian.of(calibration.sigma())
+          .fillSamples(block, new int[block.length], new int[block.length], sameRandom);
+      System.arraycopy(block, 0, noise, start, block.length);
+    }
     Arrays.setAll(expected, index -> expected[index] + noise[index]);
     Arrays.setAll(
         expected, i -> QuantizerTest.divideToNearest(expected[i], calibration.quantizationStep()));
@@ -150,23 +155,6 @@ class ReleaseTest {
     assertRejected(new float[3000], 0, 1);
     assertRejected(new float[3000], 1, 0);
     assertRejected(new float[3000], 1, 1.01);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2047, 2048, 2049, 4_194_304, 5_000_000})
-  void failureUsesACoordinateOfItsOwnWithinTheSensitivityBound(int dimension) {
-    Calibration calibration = createCalibration(dimension);
-    float[] update = new float[dimension];
-    update[dimension - 1] = 1;
-    int[] rounded = roundUpdate(update, 1, 1, calibration);
-    assertThat(Release.estimateFailureCount(rounded, calibration)).isZero();
-
-    Release.encodeFailure(rounded, calibration);
-    assertThat(computeNorm(rounded))
-        .isEqualTo(rounded[dimension])
-        .isLessThan(calibration.getBound());
-    assertThat(Release.estimateFailureCount(rounded, calibration) / calibration.quantizationStep())
-        .isCloseTo(1, within(1e-9));
   }
 
   private void assertRejected(float[] update, double clipNorm, double weight) {

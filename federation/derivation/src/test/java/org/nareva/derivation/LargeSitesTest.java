@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import org.nareva.privacy.TrustedSum;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -139,10 +140,13 @@ class LargeSitesTest {
   /** Returns, in clip norms, what the statistics query keeps of a sum of identical patients. */
   private double computeReleasedNorm(int patientCount) throws IOException {
     Calibration calibration = selectCalibration(loadSettings(""));
-    long[] rounded = new long[1];
-    SiteSum.fromTrustedUpdate(new float[] {patientCount}, 1, 1)
-        .roundValues(calibration, (index, value) -> rounded[index] = value);
-    return (double) rounded[0] / calibration.getGrid();
+    var kernels = new TrustedSum(calibration, 1, 1);
+    float[] sum = {patientCount};
+    int[] remainder = new int[1];
+    int[] quotient = new int[1];
+    kernels.splitChunk(sum, 1, kernels.computeSquaredNorm(sum, 1), remainder, quotient);
+    return ((double) quotient[0] * calibration.quantizationStep() + remainder[0])
+        / calibration.getGrid();
   }
 
   private static Calibration selectCalibration(Settings settings) {

@@ -12,7 +12,7 @@ import org.nareva.site.ledger.TrainingOutcome;
  * thread, so the round's work is blocked until the listener returns. Heartbeats continue. That
  * thread is interrupted when the round closes or the node stops.
  *
- * <p>{@link Trained}, {@link TrainingFailed} and {@link ReleaseDrawn} are delivered while the site
+ * <p>{@link Trained}, {@link TrainingFailed}, {@link ValuesMasked} and {@link ReleaseDrawn} are delivered while the site
  * holds one of the process's cores, so a listener must not block on them for long.
  */
 public sealed interface SiteEvent {
@@ -47,12 +47,16 @@ public sealed interface SiteEvent {
   }
 
   /**
-   * A release is masked and not yet recorded. {@code release} includes the rounding errors of
-   * modulus switching, so it is exactly the site's contribution to the aggregate. It is secret, and
-   * is overwritten after the listener returns.
+   * The values from index {@code start} are masked. {@code values[0, count)} include the rounding
+   * errors of modulus switching, so they are exactly the site's contribution to the aggregate. They
+   * are secret, and are overwritten after the listener returns. Unlike other events, these are
+   * delivered on several threads at once, in any order.
    */
-  @SuppressWarnings("ArrayRecordComponent") // A copy would take 16 MB.
-  record ReleaseDrawn(long round, int[] release) implements SiteEvent {}
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record ValuesMasked(long round, int start, int[] values, int count) implements SiteEvent {}
+
+  /** A release is masked and not yet recorded. */
+  record ReleaseDrawn(long round) implements SiteEvent {}
 
   /** The payload failed the site's own check. The process must exit, and the site sends nothing. */
   record ReleaseDamaged(long round, Throwable cause) implements SiteEvent {}

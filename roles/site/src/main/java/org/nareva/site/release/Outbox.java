@@ -56,17 +56,10 @@ public final class Outbox {
     return directory.resolve(round + SUFFIX);
   }
 
-  /** Writes a payload, which is durable only after {@link #syncPayload}. */
-  BlobRef writePayload(long round, DurableFiles.Writer writer) throws IOException {
+  /** Starts a payload, which is durable only after {@link #syncPayload}. */
+  PayloadFile createPayload(long round) throws IOException {
     SiteStorage.restoreSubdirectory(directory);
-    MessageDigest digest = BlobId.createDigest();
-    try (var output = new DigestOutputStream(new BlockOutputStream(getPath(round)), digest)) {
-      writer.writeTo(output);
-    }
-    return BlobRef.newBuilder()
-        .setHash(ByteString.copyFrom(digest.digest()))
-        .setSize(Files.size(getPath(round)))
-        .build();
+    return new PayloadFile(getPath(round));
   }
 
   public void syncPayload(long round) throws IOException {

@@ -1,5 +1,15 @@
 package org.nareva.site.release;
 
+import org.nareva.documents.PayloadKind;
+import org.nareva.documents.ShareSealing.MaskKey;
+import org.nareva.masking.Mask;
+import org.nareva.masking.Packing;
+import org.nareva.masking.Fingerprint;
+import org.nareva.masking.Segment;
+import org.nareva.masking.SegmentMasker;
+import org.nareva.privacy.NoiseStream;
+import org.nareva.privacy.SiteSum;
+import org.nareva.tensors.SegmentPool;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -32,40 +42,69 @@ public final class ReleaseBuilder {
     this.outbox = outbox;
   }
 
-  /**
-   * Masks {@code release}, which holds its noise, writes the payload to the outbox, and returns its
-   * header. Adds the rounding errors of modulus switching to {@code release}.
-   */
-  public Signed writePayload(int[] release, ReleaseSecrets secrets, RoundSpec spec, long totalSpent)
-      throws IOException {
-    try {
-      return maskAndSign(release, secrets, spec, totalSpent);
-    } catch (RefusedException refusal) {
-      throw refusal.getReason() == Reason.INTEGRITY_FAILURE
-          ? discardPayload(spec, refusal)
-          : refusal;
-    }
+  /** Sees a release while it is masked, on several threads at once. */
+  @FunctionalInterface
+  public interface Listener {
+    /** {@code values[0, count)} are the site's contribution from index {@code start}. */
+    void acceptGroup(int start, int[] values, int count);
   }
 
   /**
-   * Reads the stored payload back, and makes every check that its region will make.
+   * Adds noise to {@code update}, masks it, writes the payload to the outbox, and returns its
+   * header.
    *
-   * @throws DamagedReleaseException if one fails
+   * @throws DamagedReleaseException if the arithmetic fails its own checks
    */
-  public void verifyPayload(Signed signedHeader, RoundSpec spec) throws IOException {
-    Path file = outbox.getPath(spec.getRound());
+  public Signed writePayload(
+      RoundedUpdate update, RoundSpec spec, long totalSpent, Listener listener) throws IOException {
+    var secrets = new ReleaseSecrets(spec, update, ReleaseSecrets.drawEntropy());
+    String siteId = config.getSelf().id();
+    Header.Builder header =
+        Header.newBuilder()
+            .setFederation(config.getRoster().getFederation())
+            .setSpecHash(spec.getHash())
+            .setSiteId(siteId)
+            .setRound(spec.getRound())
+            .setCost(spec.getCost())
+            .setPatientUnit(spec.getCalibration().query().hasPatientUnit())
+            .setTotalSpent(totalSpent)
+            .setDelta(config.getPolicy().budget().delta());
+    try (PayloadFile file = outbox.createPayload(spec.getRound())) {
+      MaskKey key = secrets.createKey();
+      int[] fingerprint = writeVector(file, update, spec, secrets, key, listener);
+      // After the vector: sealing checks the key against its shares, and so covers every segment.
+      List<ByteString> shares =
+          ShareSealing.sealKey(spec, siteId, key, secrets.createSealingRandom());
+      ShareBundle bundle =
+          ShareBundle.newBuilder()
+              .addSites(SiteShares.newBuilder().setSiteId(siteId).addAllSealedShares(shares))
+              .build();
+      header
+          .setPayload(file.finishFile(bundle.toByteArray()))
+          .addAllShareHashes(shares.stream().map(Hashes::compute).toList())
+          .addAllFingerprint(Ints.asList(fingerprint));
+    } catch (IllegalStateException failure) {
+      throw discardPayload(spec, failure);
+    }
+    return SiteHeader.sign(config.getIdentity(), header.build());
+  }
+
+  /**
+   * Reads the stored payload back, and checks its values, fingerprint and shares as its region
+   * will. Its hash was taken from the stored bytes before.
+   *
+   * @throws DamagedReleaseException if a check fails
+   */
+  public void verifyPayload(Signed header, RoundSpec spec) throws IOException {
     try {
-      Header header = SiteHeader.parse(signedHeader);
-      if (!BlobId.compute(file).equals(Blobs.toId(header.getPayload()))) {
-        throw new RefusedException(Reason.HASH_MISMATCH, "the file lacks its header's hash");
-      }
-      var _ = PayloadFormat.verify(file, spec, List.of(header));
+      Path file = outbox.getPath(spec.getRound());
+      var _ = PayloadFormat.verify(file, spec, List.of(SiteHeader.parse(header)));
     } catch (RefusedException refusal) {
       throw discardPayload(spec, refusal);
     }
   }
 
-  private DamagedReleaseException discardPayload(RoundSpec spec, RefusedException cause) {
+  private DamagedReleaseException discardPayload(RoundSpec spec, RuntimeException cause) {
     var damage = new DamagedReleaseException(spec.getRound(), cause);
     try {
       outbox.discardDamagedPayload(spec.getRound());
@@ -75,38 +114,42 @@ public final class ReleaseBuilder {
     return damage;
   }
 
-  private Signed maskAndSign(int[] release, ReleaseSecrets secrets, RoundSpec spec, long totalSpent)
+  /** Returns the fingerprint. Each group passes through all steps while it is in the cache. */
+  private static int[] writeVector(
+      PayloadFile file,
+      RoundedUpdate update,
+      RoundSpec spec,
+      ReleaseSecrets secrets,
+      MaskKey key,
+      Listener listener)
       throws IOException {
-    String siteId = config.getSelf().id();
-    List<ByteString> shares =
-        ShareSealing.sealKey(spec, siteId, secrets.key(), secrets.sealingRandom());
-    ShareBundle bundle =
-        ShareBundle.newBuilder()
-            .addSites(SiteShares.newBuilder().setSiteId(siteId).addAllSealedShares(shares))
-            .build();
-
-    var fingerprint = new ArrayList<Integer>();
-    BlobRef payload =
-        outbox.writePayload(
-            spec.getRound(),
-            output ->
-                fingerprint.addAll(
-                    Ints.asList(
-                        PayloadFormat.writeMasked(output, spec, release, secrets.mask(), bundle))));
-    Header header =
-        Header.newBuilder()
-            .setFederation(config.getRoster().getFederation())
-            .setSpecHash(spec.getHash())
-            .setSiteId(siteId)
-            .setRound(spec.getRound())
-            .setPayload(payload)
-            .addAllShareHashes(shares.stream().map(Hashes::compute).toList())
-            .setCost(spec.getCost())
-            .setPatientUnit(spec.getCalibration().query().hasPatientUnit())
-            .setTotalSpent(totalSpent)
-            .setDelta(config.getPolicy().budget().delta())
-            .addAllFingerprint(fingerprint)
-            .build();
-    return SiteHeader.sign(config.getIdentity(), header);
+    Mask mask = spec.createMask();
+    Packing packing = spec.createPacking(PayloadKind.SITE);
+    Fingerprint fingerprint = spec.createFingerprint();
+    List<int[]> fingerprints = new ArrayList<>();
+    SegmentPool.mapInOrder(
+        Segment.split(spec.getPaddedLength()),
+        segment -> {
+          NoiseStream noise = secrets.createNoise(segment);
+          var masker = new SegmentMasker(mask, key.getEntries(), segment, packing, fingerprint);
+          var writer = file.new RangeWriter(packing.getPackedSize(segment.start()));
+          update.readSegment(
+              segment,
+              (start, count, values, quotients) -> {
+                noise.addTo(values, count);
+                if (update.hasQuotients()) {
+                  SiteSum.addQuotients(values, quotients, count);
+                }
+                masker.maskNext(values, count, writer.getBuffer());
+                listener.acceptGroup(start, values, count);
+              });
+          writer.flush();
+          return masker.finishSegment();
+        },
+        (segment, segmentFingerprint) -> {
+          fingerprints.add(segmentFingerprint);
+          file.completePrefix(packing.getPackedSize(segment.end()));
+        });
+    return fingerprints.stream().reduce(fingerprint::add).orElseThrow();
   }
 }

@@ -1,42 +1,29 @@
 package org.nareva.site.release;
 
-import org.nareva.privacy.Release;
-
 /**
- * One of the process's cores, and the model-sized arrays of one release. Used by one thread at a
- * time. It keeps its arrays for the next holder, because new ones would cost page faults and
- * collections: journal/site-cost.md.
+ * The permit to compute one release, and the model's array for a trainer that needs one. Used by
+ * one thread at a time. It keeps the array for the next holder, because a new one would cost page
+ * faults and collections: journal/site-cost.md.
  */
 public final class Workspace implements AutoCloseable {
   private final WorkspacePool pool;
-  private final ReleaseSecrets.Generator generator = new ReleaseSecrets.Generator();
   private float[] model = {};
-  private int[] release = {};
 
   Workspace(WorkspacePool pool) {
     this.pool = pool;
   }
 
-  public float[] getModelBuffer() {
+  /** Returns an array of arbitrary values. */
+  public float[] getModelBuffer(int dimension) {
+    if (model.length != dimension) {
+      model = new float[dimension];
+    }
     return model;
   }
 
-  public int[] getReleaseBuffer() {
-    return release;
-  }
-
-  public ReleaseSecrets.Generator getGenerator() {
-    return generator;
-  }
-
-  /** Replaces both arrays, so that a trainer that has not stopped cannot reach a release. */
-  public void replaceArrays() {
-    allocateArrays(model.length);
-  }
-
-  void allocateArrays(int dimension) {
-    model = new float[dimension];
-    release = new int[Release.getLength(dimension)];
+  /** Drops the array, so that a trainer that has not stopped cannot reach a later release. */
+  public void discardBuffer() {
+    model = new float[0];
   }
 
   @Override

@@ -24,22 +24,17 @@ public final class WorkspacePool {
     }
   }
 
-  /** Waits for a workspace. Its arrays hold arbitrary values. */
-  public Workspace acquire(int dimension) throws InterruptedException {
+  /** Waits for a workspace. */
+  public Workspace acquire() throws InterruptedException {
     monitor.enter();
     waiterCount++;
-    Workspace workspace;
     try {
       monitor.waitFor(hasIdleWorkspace);
-      workspace = idleWorkspaces.remove();
+      return idleWorkspaces.remove();
     } finally {
       waiterCount--;
       monitor.leave();
     }
-    if (workspace.getModelBuffer().length != dimension) {
-      workspace.allocateArrays(dimension);
-    }
-    return workspace;
   }
 
   void release(Workspace workspace) {

@@ -1,9 +1,8 @@
 package org.nareva.site.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
-import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -14,15 +13,17 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nareva.documents.RoundSpec;
-import org.nareva.documents.ShareSealing;
+import org.nareva.masking.Keystream;
+import org.nareva.masking.Ring;
+import org.nareva.masking.Segment;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.site.TestFederation;
 
 class ReleaseSecretsTest {
+  private static final List<Segment> SEGMENTS = Segment.split(Segment.LENGTH + Ring.DEGREE);
+
   private static RoundSpec spec;
   private static RoundSpec otherSpec;
-
-  private final ReleaseSecrets.Generator generator = new ReleaseSecrets.Generator();
 
   @BeforeAll
   static void createSpec(@TempDir Path directory) {
@@ -36,67 +37,51 @@ class ReleaseSecretsTest {
   }
 
   @Test
-  void secretsFitTheSpec() {
-    ReleaseSecrets secrets = generator.deriveSecrets(spec, createValues(0), null);
+  void eachReleaseAndSegmentHasItsOwnNoise() throws IOException {
+    RoundedUpdate update = createUpdate(0, 0);
+    var first = new ReleaseSecrets(spec, update, ReleaseSecrets.drawEntropy());
+    var second = new ReleaseSecrets(spec, update, ReleaseSecrets.drawEntropy());
 
-    assertThat(secrets.noise().getSigma()).isEqualTo(spec.getCalibration().sigma());
-    assertThat(sealKey(secrets)).hasSameSizeAs(spec.getHolderKeys());
-    int[] values = new int[spec.getPaddedLength()];
-    secrets.mask().applyNext(values, values.length);
-    spec.createMask().remove(values, secrets.key().getEntries());
-    assertThat(values).containsOnly(0);
+    assertThat(drawNoise(first, 0))
+        .isNotEqualTo(drawNoise(first, 1))
+        .isNotEqualTo(drawNoise(second, 0));
+    assertThat(second.createKey().getEntries()).isNotEqualTo(first.createKey().getEntries());
   }
 
-  @Test
-  void secretsServeOneRelease() {
-    ReleaseSecrets first = generator.deriveSecrets(spec, createValues(0), null);
-    int[] firstNoise = addNoise(first);
-    sealKey(first);
-    assertThatIllegalStateException().isThrownBy(() -> addNoise(first));
-    assertThatIllegalStateException().isThrownBy(() -> sealKey(first));
-
-    ReleaseSecrets second = generator.deriveSecrets(spec, createValues(0), null);
-    assertThat(addNoise(second)).isNotEqualTo(firstNoise);
-    assertThat(second.key().getEntries()).isNotEqualTo(first.key().getEntries());
-  }
-
-  /** Both generators get the same entropy, as two machines that resume from one snapshot can. */
+  /** Both get the same entropy, as two machines that resume from one snapshot can. */
   @ParameterizedTest
   @CsvSource({"0, 0, false, true", "1, 0, false, false", "0, 1, false, false", "0, 0, true, false"})
   void memorySnapshotDoesNotDetermineTheNextKey(
-      int lastValue, int lastQuotient, boolean usesOtherSpec, boolean expectedEqual) {
-    ReleaseSecrets first =
-        new ReleaseSecrets.Generator(() -> new byte[32])
-            .deriveSecrets(spec, createValues(0), createValues(0));
-    ReleaseSecrets second =
-        new ReleaseSecrets.Generator(() -> new byte[32])
-            .deriveSecrets(
-                usesOtherSpec ? otherSpec : spec,
-                createValues(lastValue),
-                createValues(lastQuotient));
+      int lastValue, int lastQuotient, boolean usesOtherSpec, boolean expectedEqual)
+      throws IOException {
+    var first = new ReleaseSecrets(spec, createUpdate(0, 0), new byte[32]);
+    var second =
+        new ReleaseSecrets(
+            usesOtherSpec ? otherSpec : spec, createUpdate(lastValue, lastQuotient), new byte[32]);
 
     assertThat(
             List.of(
-                Arrays.equals(first.key().getEntries(), second.key().getEntries()),
-                Arrays.equals(addNoise(first), addNoise(second)),
-                first.sealingRandom().nextLong() == second.sealingRandom().nextLong()))
+                Arrays.equals(first.createKey().getEntries(), second.createKey().getEntries()),
+                Arrays.equals(drawNoise(first, 0), drawNoise(second, 0)),
+                first.createSealingRandom().nextLong() == second.createSealingRandom().nextLong()))
         .containsOnly(expectedEqual);
   }
 
-  private static int[] createValues(int lastValue) {
-    int[] values = new int[spec.getPaddedLength()];
-    values[values.length - 1] = lastValue;
-    return values;
+  /** Has zeros up to the end of its second segment. */
+  private static RoundedUpdate createUpdate(int lastValue, int lastQuotient) throws IOException {
+    RoundedUpdate.Source source =
+        segment ->
+            (_, count, values, quotients) -> {
+              values[count - 1] = segment.index() * lastValue;
+              quotients[count - 1] = segment.index() * lastQuotient;
+            };
+    return RoundedUpdate.scanSource(
+        source, Segment.LENGTH, /* hasQuotients= */ true, Keystream.fromSeed(new byte[0], "test"));
   }
 
-  private static int[] addNoise(ReleaseSecrets secrets) {
-    int[] values = new int[spec.getPaddedLength()];
-    secrets.noise().addTo(values, spec.getCalibration());
+  private static int[] drawNoise(ReleaseSecrets secrets, int segmentIndex) {
+    int[] values = new int[Ring.DEGREE];
+    secrets.createNoise(SEGMENTS.get(segmentIndex)).addTo(values, values.length);
     return values;
-  }
-
-  private static List<ByteString> sealKey(ReleaseSecrets secrets) {
-    return ShareSealing.sealKey(
-        spec, TestFederation.SITE_ID, secrets.key(), secrets.sealingRandom());
   }
 }

@@ -4,6 +4,8 @@ import org.nareva.bench.workload.SiteIndex;
 import org.nareva.bench.workload.SitePlan;
 import org.nareva.model.Trainer;
 import org.nareva.records.TimeBudget;
+import org.nareva.site.training.StreamingTrainer;
+import org.nareva.tensors.FloatSource;
 import org.nareva.tensors.FloatTensors;
 
 /** Returns a new dense update, uniform in [-1, 1], for each site and round. */
@@ -20,12 +22,37 @@ public record RandomTrainer(SitePlan plan, SiteIndex site) implements Trainer {
     return fillUpdate(model.values(), round);
   }
 
+  /** Returns the same updates as an own trainer does: from a model file, and in no array. */
+  StreamingTrainer toStreamingTrainer() {
+    return (input, round, _) -> {
+      int key = createKey(round);
+      return new FloatSource() {
+        @Override
+        public int getLength() {
+          return input.getValues().getLength();
+        }
+
+        @Override
+        public void read(int start, float[] target, int offset, int count) {
+          fillValues(target, offset, offset + count, key + start - offset);
+        }
+      };
+    };
+  }
+
   private float[] fillUpdate(float[] update, long round) {
-    int key = plan.createRandom("update", site.region(), site.site(), round).nextInt();
-    for (int start = 0; start < update.length; start += BLOCK_LENGTH) {
-      fillRange(update, start, Math.min(start + BLOCK_LENGTH, update.length), key);
-    }
+    fillValues(update, 0, update.length, createKey(round));
     return update;
+  }
+
+  private int createKey(long round) {
+    return plan.createRandom("update", site.region(), site.site(), round).nextInt();
+  }
+
+  private static void fillValues(float[] update, int start, int end, int key) {
+    for (int first = start; first < end; first += BLOCK_LENGTH) {
+      fillRange(update, first, Math.min(first + BLOCK_LENGTH, end), key);
+    }
   }
 
   /** A hash of the index has no dependency between iterations, so the loop is vectorized. */
