@@ -1,5 +1,9 @@
 package org.nareva.audit;
 
+import org.nareva.storage.DurableFiles;
+import org.nareva.derivation.DeltaOptimizer.ModelPaths;
+import org.nareva.tensors.IntSource;
+import org.nareva.tensors.TensorFile;
 import static org.nareva.audit.ViolationException.require;
 
 import com.google.protobuf.ByteString;
@@ -161,17 +165,20 @@ final class VersionVerifier {
 
     int[] aggregate = runCheck(Rule.AGGREGATE, () -> verifyAggregate(manifest));
     ServerStep step =
-        ServerStep.create(roster, manifest.getSpec(), aggregate, manifest.getHeaders());
+        ServerStep.create(roster, manifest.getSpec(), IntSource.wrap(aggregate), manifest.getHeaders());
     Optional<FloatTensors> state =
         previous.isPacked()
             ? TaskFailures.awaitResult(previous.recomputedState())
             : Optional.empty();
     // The predecessor's verifier may have found its model lost, although its inputs are served.
-    if (!previous.isLost()
+    boolean hasBase = !previous.isLost()
         && (state.isPresent()
             || Files.exists(history.getFile(number - 1, Artifact.OPTIMIZER_STATE))
-            || !history.isRecordedAsLost(number - 1))) {
+            || !history.isRecordedAsLost(number - 1));
+    if (hasBase && !producesDelta(step, state)) {
       verifyStep(step, roster, state);
+    } else if (hasBase && obtainBaseWeights(previous.version())) {
+      verifyDeltaStep(step, roster, previous.version());
     } else if (published.isPacked()) {
       if (!history.downloadModel(version)) {
         return createResult(Kind.LOST, suppliedRoster, List.of());
@@ -179,6 +186,36 @@ final class VersionVerifier {
       verifyTrainingCopy();
     }
     return createResult(Kind.TRAINED, roster, manifest.getHeaders());
+  }
+
+  private boolean producesDelta(ServerStep step, Optional<FloatTensors> state) throws IOException {
+    return step.producesDelta(state.isPresent() ? state.get() : runCheck(Rule.MODEL, () -> TensorFile.readInfo(history.getFile(number - 1, Artifact.OPTIMIZER_STATE))));
+  }
+
+  /** The predecessor may have been recomputed on the heap, or verified by an earlier audit. */
+  private boolean obtainBaseWeights(Version previous) throws IOException, InterruptedException {
+    return Files.exists(history.getFile(number - 1, Artifact.WEIGHTS)) || history.downloadModel(previous);
+  }
+
+  /** Leaves the model files of a packed version for the next verifier. */
+  private void verifyDeltaStep(ServerStep step, Roster roster, Version previous) throws IOException {
+    Path directory = Files.createDirectory(getFile(Artifact.WEIGHTS).resolveSibling(number + ".step"));
+    ModelPaths next = published.isPacked() ? getModelPaths(number) : new ModelPaths(directory.resolve("weights"), directory.resolve("state"));
+    try {
+      Version derived = runCheck(Rule.MODEL, () -> step.applyDelta(previous, getModelPaths(number - 1), ModelDescriptions.create(roster, Privacy.NOISED), next, directory.resolve("delta")));
+      require(
+          VersionModels.matchesDeltaStep(version, derived),
+          number,
+          Rule.MODEL,
+          "the weights, the optimizer state or the delta are not the server step from version %d",
+          number - 1);
+    } finally {
+      DurableFiles.deleteRecursively(directory);
+    }
+  }
+
+  private ModelPaths getModelPaths(long versionNumber) {
+    return new ModelPaths(history.getFile(versionNumber, Artifact.WEIGHTS), history.getFile(versionNumber, Artifact.OPTIMIZER_STATE));
   }
 
   private void verifyStep(ServerStep step, Roster roster, Optional<FloatTensors> state)
@@ -295,7 +332,7 @@ final class VersionVerifier {
             .equals(version.getRiskCalibration())
         && (version.hasManifest()
             || VersionModels.matchesRiskCalibration(
-                version, Safetensors.readFloats(getFile(Artifact.WEIGHTS))));
+                version, TensorFile.readInfo(getFile(Artifact.WEIGHTS))));
   }
 
   private Approvals verifyApprovals(RoundManifest manifest) throws IOException {
