@@ -1,5 +1,6 @@
 package org.nareva.cli;
 
+import org.nareva.tensors.SegmentPool;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,7 +12,6 @@ import org.nareva.config.PrivacyUnit;
 import org.nareva.config.Role;
 import org.nareva.config.Settings;
 import org.nareva.records.EncodedRecords;
-import org.nareva.site.SiteProcess;
 import org.nareva.transport.EventLoops;
 
 /**
@@ -65,7 +65,10 @@ public final class JvmCommand {
     }
     try {
       NodeConfig config = NodeConfig.load(paths.getFirst());
-      return createOptions(config.getSelf().role(), config.getRoster().getSettings(), paths.size());
+      Settings settings = config.getRoster().getSettings();
+      return paths.size() == 1 && config.getTrainer().isPresent()
+          ? createOptionsWithHeap(Role.SITE, 1, computeStreamingHeapSize(settings.unit(), 1))
+          : createOptions(config.getSelf().role(), settings, paths.size());
     } catch (ConfigException _) {
       return List.of();
     }
@@ -211,6 +214,12 @@ public final class JvmCommand {
     return Math.min(nodeCount, Runtime.getRuntime().availableProcessors());
   }
 
+  /** Returns the heap of sites with own trainers, whose vectors stay in files at any dimension. */
+  public static long computeStreamingHeapSize(PrivacyUnit unit, int siteCount) {
+    long threadSize = unit == PrivacyUnit.PATIENT ? 24 * MIB : 2 * MIB;
+    return (224 + 2L * siteCount) * MIB + SegmentPool.THREAD_COUNT * threadSize;
+  }
+
   /** Allows the largest accepted CSV file for each busy site, and for one reload beside them. */
   public static long computeHeapSize(Role role, Settings settings, int nodeCount) {
     long heapSize = computeHeapSize(role, settings.dimension(), nodeCount);
@@ -237,8 +246,7 @@ public final class JvmCommand {
     return switch (role) {
       case SITE ->
           (160 + 2L * nodeCount) * MIB
-              + countBusyNodes(nodeCount) * 13L * vectorSize
-              + SiteProcess.computeSecretsSize(nodeCount, dimension);
+              + countBusyNodes(nodeCount) * 13L * vectorSize;
       case REGION -> nodeCount * (104 * MIB + vectorSize);
       case NATIONAL, OPERATOR -> nodeCount * (512 * MIB + 16 * vectorSize);
       case KEY_HOLDER -> nodeCount * 512L * MIB;

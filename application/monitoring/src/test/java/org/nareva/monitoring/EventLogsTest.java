@@ -18,14 +18,14 @@ class EventLogsTest {
     System.setErr(new PrintStream(log, true, StandardCharsets.UTF_8));
     try {
       EventLogs.createSiteListener("traced-site")
-          .accept(new SiteEvent.ReleaseDrawn(3, new int[] {987_654_321}));
+          .accept(new SiteEvent.ValuesMasked(3, 0, new int[] {987_654_321}, 1));
     } finally {
       System.setErr(originalErr);
       System.clearProperty(levelProperty);
     }
 
     assertThat(log.toString(StandardCharsets.UTF_8).strip())
-        .endsWith("traced-site - round 3: ReleaseDrawn")
+        .endsWith("traced-site - round 3: ValuesMasked")
         .hasLineCount(1);
   }
 }

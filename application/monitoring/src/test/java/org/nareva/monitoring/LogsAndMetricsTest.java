@@ -38,7 +38,7 @@ class LogsAndMetricsTest {
     String before = registry.scrape();
 
     metrics.accept(new SiteEvent.Trained(1));
-    metrics.accept(new SiteEvent.ReleaseDrawn(1, new int[] {5}));
+    metrics.accept(new SiteEvent.ValuesMasked(1, 0, new int[] {5}, 1));
     assertThat(registry.scrape()).isEqualTo(before);
 
     metrics.accept(new SiteEvent.TrainingFailed(2, new IOException("row 7")));
@@ -63,7 +63,7 @@ class LogsAndMetricsTest {
     var refusal = RefusedException.createRefusal(Reason.BELOW_FLOOR, "");
 
     JsonLogger.runWithEvent(new AggregatorEvent.ChildRefused(4, "north", refusal), logLine);
-    JsonLogger.runWithEvent(new SiteEvent.ReleaseDrawn(3, new int[] {5}), logLine);
+    JsonLogger.runWithEvent(new SiteEvent.ValuesMasked(3, 0, new int[] {5}, 1), logLine);
 
     assertThat(lines.getFirst())
         .hasLineCount(1)

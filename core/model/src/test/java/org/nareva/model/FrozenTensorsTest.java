@@ -3,6 +3,8 @@ package org.nareva.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.nareva.tensors.FloatSource;
+import org.nareva.tensors.FloatSink;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -53,7 +55,8 @@ class FrozenTensorsTest {
   void updateOmitsATrainersChangeToFrozenValues() throws IOException {
     float[] trained = {5, 5, 1.5f, 900, 2};
 
-    WeightDifference.subtractModel(trained, createModel(FROZEN_NAMES));
+    FloatTensors model = createModel(FROZEN_NAMES);
+new WeightDifference(model, FloatSource.wrap(model.values())).subtractModel(FloatSource.wrap(trained), FloatSink.wrap(trained));
 
     assertThat(trained).containsExactly(0, 0, 0.5f, 0, 0);
   }

@@ -10,7 +10,7 @@ import org.nareva.masking.Segment;
  * {@code length} little-endian floats from {@code byteOffset} of a file. The caller closes {@code
  * channel}. Thread-safe.
  */
-public record FileFloats(FileChannel channel, long byteOffset, int length) implements FloatSource {
+public record FileFloats(FileChannel channel, long byteOffset, int length) implements FloatSource, FloatSink {
   @Override
   public int getLength() {
     return length;
@@ -27,7 +27,7 @@ public record FileFloats(FileChannel channel, long byteOffset, int length) imple
     }
   }
 
-  /** Overwrites the values {@code [start, start + count)} from {@code source[offset]}. */
+  @Override
   public void write(int start, float[] source, int offset, int count) throws IOException {
     Objects.checkFromIndexSize(start, count, length);
     for (int index = 0; index < count; index += Segment.CHUNK_LENGTH) {

@@ -12,7 +12,7 @@ public final class MetadataNumbers {
   }
 
   /** Fills {@code values} with the finite numbers under {@code key}. */
-  public static void parseInto(double[] values, FloatTensors tensors, String key)
+  public static void parseInto(double[] values, TensorInfo tensors, String key)
       throws InvalidTensorFileException {
     String[] fields = tensors.metadata().getOrDefault(key, "").split(" ", -1);
     String message = "metadata needs %d finite numbers for %s".formatted(values.length, key);
@@ -29,7 +29,7 @@ public final class MetadataNumbers {
     }
   }
 
-  public static double parseNonNegative(FloatTensors tensors, String key)
+  public static double parseNonNegative(TensorInfo tensors, String key)
       throws InvalidTensorFileException {
     double[] values = new double[1];
     parseInto(values, tensors, key);

@@ -43,13 +43,28 @@ public final class Safetensors {
   public static FloatTensors readFloats(InputStream input, long size) throws IOException {
     SafetensorsHeader header = SafetensorsHeader.read(input, size);
     TensorLayout layout = createFloatLayout(header);
+    float[] values = new float[layout.getValueCount()];
+    copyValues(input, header, FloatSink.wrap(values));
+    return new FloatTensors(layout, values, header.metadata());
+  }
+
+  /** As {@link #readFloats(InputStream, long)}, into {@code target}. Returns the metadata. */
+  public static Map<String, String> copyFloats(InputStream input, long size, FloatSink target)
+      throws IOException {
+    SafetensorsHeader header = SafetensorsHeader.read(input, size);
+    copyValues(input, header, target);
+    return header.metadata();
+  }
+
+  private static void copyValues(InputStream input, SafetensorsHeader header, FloatSink target)
+      throws IOException {
     Map<String, Integer> startsByName = new HashMap<>();
     int valueCount = 0;
-    for (Tensor tensor : layout.tensors()) {
+    for (Tensor tensor : createFloatLayout(header).tensors()) {
       startsByName.put(tensor.name(), valueCount);
       valueCount += tensor.getValueCount();
     }
-    float[] values = new float[valueCount];
+    float[] values = new float[Math.min(CHUNK_VALUE_COUNT, valueCount)];
     for (Entry entry : header.entries()) {
       Integer start = startsByName.get(entry.tensor().name());
       if (start == null) {
@@ -58,11 +73,12 @@ public final class Safetensors {
         readChunks(
             input,
             entry,
-            (chunk, index, count) ->
-                decodeFloats(entry.type(), chunk, values, start + index, count));
+            (chunk, index, count) -> {
+              decodeFloats(entry.type(), chunk, values, 0, count);
+              target.write(start + index, values, 0, count);
+            });
       }
     }
-    return new FloatTensors(layout, values, header.metadata());
   }
 
   /** Reads only the names and shapes of the floating-point tensors. */

@@ -1,5 +1,7 @@
 package org.nareva.tensors;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayDeque;
@@ -29,6 +31,7 @@ public final class SegmentPool {
   public static final int MAX_PENDING_COUNT = 2 * THREAD_COUNT;
 
   private static final ThreadLocal<Boolean> IS_POOL_THREAD = ThreadLocal.withInitial(() -> false);
+  private static final Set<Thread> CALLERS = ConcurrentHashMap.newKeySet();
   private static final Executor EXECUTOR =
       Executors.newFixedThreadPool(
           THREAD_COUNT, Thread.ofPlatform().daemon().name("segment-", 0).factory());
@@ -49,6 +52,11 @@ public final class SegmentPool {
   }
 
   private SegmentPool() {}
+
+  /** Returns whether the pool is working for {@code thread}. */
+  public static boolean isServing(Thread thread) {
+    return CALLERS.contains(thread);
+  }
 
   public static void forEach(List<Segment> segments, Task task) throws IOException {
     mapInOrder(
@@ -78,6 +86,7 @@ public final class SegmentPool {
       return;
     }
     var hasEnded = new AtomicBoolean();
+    CALLERS.add(Thread.currentThread());
     Queue<CompletableFuture<T>> pending = new ArrayDeque<>();
     Iterator<Segment> unsubmitted = segments.iterator();
     try {
@@ -93,6 +102,7 @@ public final class SegmentPool {
     } finally {
       hasEnded.set(true);
       pending.forEach(future -> future.handle((_, _) -> true).join());
+      CALLERS.remove(Thread.currentThread());
     }
   }
 

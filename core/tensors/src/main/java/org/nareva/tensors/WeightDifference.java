@@ -1,5 +1,9 @@
 package org.nareva.tensors;
 
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.nareva.masking.Segment;
 /**
  * Subtracts a model from the weights that were trained from it, in the precision of the training.
  *
@@ -28,31 +32,54 @@ public final class WeightDifference {
     }
   }
 
-  private WeightDifference() {}
+  /** The part of a tensor that lies in one chunk of a segment. */
+  private record Piece(int tensorIndex, int start, int count) {}
 
-  /**
-   * Replaces {@code trained}, which has the layout of {@code model}, by its change. That of a
-   * frozen tensor is zero, so it uses none of the clip norm.
-   */
-  public static void subtractModel(float[] trained, FloatTensors model)
-      throws InvalidTensorFileException {
-    float[] weights = model.values();
-    int start = 0;
-    for (TensorLayout.Tensor tensor : model.layout().tensors()) {
-      int end = start + tensor.getValueCount();
-      Rounding rounding = inferRounding(trained, weights, start, end);
-      for (int index = start; index < end; index++) {
-        trained[index] -= rounding.apply(weights[index]);
-      }
-      start = end;
-    }
-    clearFrozen(trained, model);
+  private interface PieceConsumer {
+    void accept(Piece piece, float[] trained, float[] weights) throws IOException;
   }
 
-  /** Sets the values of {@code update} to zero that belong to frozen tensors of {@code model}. */
-  public static void clearFrozen(float[] update, FloatTensors model)
-      throws InvalidTensorFileException {
-    FrozenTensors.findIndices(model).stream().forEach(index -> update[index] = 0);
+  private final FloatSource weights;
+  private final FrozenTensors frozen;
+
+  /** The index after each tensor's last value. */
+  private final int[] tensorEnds;
+
+  /** {@code weights} are the values of {@code model}. */
+  public WeightDifference(TensorInfo model, FloatSource weights) throws InvalidTensorFileException {
+    this.weights = weights;
+    frozen = FrozenTensors.parse(model);
+    tensorEnds =
+        model.layout().tensors().stream()
+            .mapToInt(TensorLayout.Tensor::getValueCount)
+            .filter(count -> count > 0)
+            .toArray();
+    Arrays.parallelPrefix(tensorEnds, Integer::sum);
+  }
+
+  /**
+   * Writes the change of {@code trained}, which has the model's layout, to {@code target}. The two
+   * may be the same vector. A frozen tensor's change is zero, so it uses none of the clip norm.
+   */
+  public void subtractModel(FloatSource trained, FloatSink target) throws IOException {
+    Rounding[] roundings = inferRoundings(trained);
+    forEachPiece(
+        trained,
+        (piece, values, original) -> {
+          subtractRange(values, original, piece.count(), roundings[piece.tensorIndex()]);
+          frozen.clearValues(values, piece.start(), piece.count());
+          target.write(piece.start(), values, 0, piece.count());
+        });
+  }
+
+  /** As {@link #subtractModel}, for an {@code update} that is a change already. */
+  public void clearFrozen(FloatSource update, FloatSink target) throws IOException {
+    forEachPiece(
+        update,
+        (piece, values, _) -> {
+          frozen.clearValues(values, piece.start(), piece.count());
+          target.write(piece.start(), values, 0, piece.count());
+        });
   }
 
   /** Rounds to nearest, ties to even. */
@@ -61,30 +88,72 @@ public final class WeightDifference {
     return (short) ((bits + 0x7fff + ((bits >>> Short.SIZE) & 1)) >>> Short.SIZE);
   }
 
-  /** Returns the first rounding under which the most values in the range are unchanged. */
-  private static Rounding inferRounding(float[] trained, float[] weights, int start, int end) {
-    Rounding best = Rounding.NONE;
-    int bestCount = 0;
-    for (Rounding rounding : Rounding.values()) {
-      int count = countUnchanged(rounding, trained, weights, start, end);
-      if (count > bestCount) {
-        best = rounding;
-        bestCount = count;
+  /** Returns, for each tensor, the first rounding under which the most values are unchanged. */
+  private Rounding[] inferRoundings(FloatSource trained) throws IOException {
+    Rounding[] candidates = Rounding.values();
+    var counts = new AtomicLongArray(tensorEnds.length * candidates.length);
+    forEachPiece(
+        trained,
+        (piece, values, original) -> {
+          for (int index = 0; index < candidates.length; index++) {
+            counts.addAndGet(
+                piece.tensorIndex() * candidates.length + index,
+                countUnchanged(candidates[index], values, original, piece.count()));
+          }
+        });
+    Rounding[] roundings = new Rounding[tensorEnds.length];
+    Arrays.fill(roundings, Rounding.NONE);
+    for (int tensor = 0; tensor < roundings.length; tensor++) {
+      long bestCount = 0;
+      for (int index = 0; index < candidates.length; index++) {
+        long count = counts.get(tensor * candidates.length + index);
+        if (count > bestCount) {
+          roundings[tensor] = candidates[index];
+          bestCount = count;
+        }
       }
     }
-    return best;
+    return roundings;
   }
 
-  /** Returns 0 if {@code rounding} cannot produce some trained value. */
-  private static int countUnchanged(
-      Rounding rounding, float[] trained, float[] weights, int start, int end) {
-    int count = 0;
-    for (int index = start; index < end; index++) {
-      if (rounding.apply(trained[index]) != trained[index]) {
-        return 0;
-      }
-      count += rounding.apply(weights[index]) == trained[index] ? 1 : 0;
+  private void forEachPiece(FloatSource trained, PieceConsumer consumer) throws IOException {
+    SegmentPool.forEach(
+        Segment.split(weights.getLength()),
+        segment -> {
+          float[] values = new float[Segment.CHUNK_LENGTH];
+          float[] original = new float[Segment.CHUNK_LENGTH];
+          for (int start = segment.start(); start < segment.end(); ) {
+            int found = Arrays.binarySearch(tensorEnds, start);
+            int tensorIndex = found >= 0 ? found + 1 : -found - 1;
+            int end = Math.min(segment.end(), tensorEnds[tensorIndex]);
+            int count = Math.min(values.length, end - start);
+            trained.read(start, values, 0, count);
+            weights.read(start, original, 0, count);
+            consumer.accept(new Piece(tensorIndex, start, count), values, original);
+            start += count;
+          }
+        });
+  }
+
+  private static void subtractRange(
+      float[] trained, float[] weights, int count, Rounding rounding) {
+    for (int index = 0; index < count; index++) {
+      trained[index] -= rounding.apply(weights[index]);
     }
-    return count;
+  }
+
+  /**
+   * If {@code rounding} cannot produce some trained value, returns a number that makes the whole
+   * tensor's sum negative.
+   */
+  private static int countUnchanged(Rounding rounding, float[] trained, float[] weights, int count) {
+    int unchangedCount = 0;
+    for (int index = 0; index < count; index++) {
+      if (rounding.apply(trained[index]) != trained[index]) {
+        return Integer.MIN_VALUE;
+      }
+      unchangedCount += rounding.apply(weights[index]) == trained[index] ? 1 : 0;
+    }
+    return unchangedCount;
   }
 }

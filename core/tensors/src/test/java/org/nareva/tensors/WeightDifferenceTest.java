@@ -2,6 +2,8 @@ package org.nareva.tensors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import org.nareva.masking.Segment;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -10,13 +12,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.tensors.TensorLayout.Tensor;
 
 class WeightDifferenceTest {
-  private static final int LENGTH = 1000;
+  private static final int LENGTH = Segment.LENGTH + 1000;
 
   /** The second tensor stays in F32, as a norm layer does in mixed precision. */
   @ParameterizedTest
   @ValueSource(strings = {"F32", "F16", "BF16", "truncated BF16"})
   void keepsTheTrainedChangeAndDropsTheRoundingError(String precision)
-      throws InvalidTensorFileException {
+      throws IOException {
     var random = new Random(1);
     float[] weights = new float[LENGTH + 1];
     float[] trained = new float[LENGTH + 1];
@@ -30,7 +32,8 @@ class WeightDifferenceTest {
     var layout =
         new TensorLayout(List.of(new Tensor("a", List.of(LENGTH)), new Tensor("b", List.of())));
 
-    WeightDifference.subtractModel(trained, new FloatTensors(layout, weights, Map.of()));
+    new WeightDifference(TensorInfo.of(layout, Map.of()), FloatSource.wrap(weights))
+.subtractModel(FloatSource.wrap(trained), FloatSink.wrap(trained));
 
     float[] expected = new float[LENGTH + 1];
     expected[7] = 0.25f;

@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import org.nareva.masking.ExpandedMask;
 import org.nareva.masking.Fingerprint;
 import org.nareva.masking.Mask;
 import org.nareva.masking.Modulus;
@@ -57,49 +56,6 @@ public final class PayloadFormat {
       throws IOException {
     writeVector(output, spec, kind, residues, (_, _, _) -> {});
     output.write(shares.toByteArray());
-  }
-
-  /**
-   * As {@link #write}, for the vector that is {@code release} plus {@code mask}. Returns the lifted
-   * vector's fingerprint. Adds the rounding errors of modulus switching to {@code release}, which
-   * then holds the site's contribution.
-   *
-   * <p>A region detects a payload that differs from its fingerprint, but a wrong mask would make
-   * the whole round fail. So this refuses a vector that is not the contribution plus a mask with
-   * the right checksum.
-   */
-  public static int[] writeMasked(
-      OutputStream output, RoundSpec spec, int[] release, ExpandedMask mask, ShareBundle shares)
-      throws IOException {
-    checkLength(release, spec);
-    Packing packing = spec.createPacking(PayloadKind.SITE);
-    Fingerprint fingerprint = spec.createFingerprint();
-    int[] sum = new int[Fingerprint.LENGTH];
-    byte[] bytes = allocateChunk(spec, packing);
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    int[] values = new int[Mask.GROUP_LENGTH];
-    long maskSum = 0;
-    for (int offset = 0; offset < release.length; offset += values.length) {
-      int count = Math.min(values.length, release.length - offset);
-      System.arraycopy(release, offset, values, 0, count);
-      mask.applyNext(values, count);
-      try {
-        packing.roundResidues(values, count, release, offset);
-      } catch (IllegalStateException e) {
-        throw new RefusedException(
-            Reason.INTEGRITY_FAILURE, "modulus switching failed: " + e.getMessage());
-      }
-      fingerprint.accumulate(sum, values, count, offset / Ring.DEGREE);
-      maskSum += Vectors.computeSum(values, 0, count) - Vectors.computeSum(release, offset, count);
-      packing.pack(values, 0, count, buffer.clear());
-      output.write(bytes, 0, buffer.position());
-    }
-    require(
-        spec.getModulus().reduce(maskSum) == mask.getChecksum(),
-        Reason.INTEGRITY_FAILURE,
-        "the applied mask does not have its checksum");
-    output.write(shares.toByteArray());
-    return sum;
   }
 
   /**

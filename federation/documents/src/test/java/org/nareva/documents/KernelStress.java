@@ -1,5 +1,10 @@
 package org.nareva.documents;
 
+import java.util.Arrays;
+import org.nareva.masking.Segment;
+import org.nareva.masking.SegmentMasker;
+import org.nareva.privacy.Release;
+import org.nareva.privacy.Calibration;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -13,14 +18,12 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import org.nareva.masking.ExpandedMask;
 import org.nareva.masking.Fingerprint;
 import org.nareva.masking.Keystream;
 import org.nareva.masking.Mask;
 import org.nareva.masking.Modulus;
 import org.nareva.masking.Packing;
 import org.nareva.masking.Vectors;
-import org.nareva.privacy.NoiseVector;
 import org.nareva.tensors.RiceCode;
 import org.nareva.tensors.Safetensors;
 
@@ -72,15 +75,18 @@ public final class KernelStress {
     kernels.put(
         "unpack", modifyCopy(copy -> switched.unpack(ByteBuffer.wrap(packed), copy, 0, LENGTH)));
     kernels.put("keystream", modifyCopy(copy -> createKeystream().fillInts(copy, 0, LENGTH)));
-    kernels.put("noise", modifyCopy(copy -> new NoiseVector(40, copy, createKeystream())));
+    kernels.put("noise", modifyCopy(copy -> Release.addNoise(copy, Calibration.compute(LENGTH, 48, 32, 1L << 40), createKeystream())));
     kernels.put("mask", modifyCopy(copy -> mask.apply(copy, key)));
     kernels.put("unmask", modifyCopy(copy -> mask.remove(copy, key)));
     kernels.put(
-        "expanded mask",
-        modifyCopy(
-            copy ->
-                new ExpandedMask(MODULUS, SEED, key, LENGTH, new byte[Integer.BYTES * LENGTH])
-                    .applyNext(copy, LENGTH)));
+        "segment masker",
+        () -> {
+          var segment = new Segment(0, 0, Mask.GROUP_LENGTH);
+          var masker = new SegmentMasker(mask, key, segment, switched, fingerprint);
+          ByteBuffer output = ByteBuffer.allocate(Integer.BYTES * segment.length());
+          masker.maskNext(Arrays.copyOf(VALUES, segment.length()), segment.length(), output);
+          return new Object[] {output.array(), masker.finishSegment()};
+        });
     kernels.put("add", modifyCopy(copy -> Vectors.add(MODULUS, copy, 0, VALUES, 0, LENGTH)));
     kernels.put("fingerprint", () -> fingerprint.compute(VALUES));
     kernels.put("rice", KernelStress::roundTripRiceCode);

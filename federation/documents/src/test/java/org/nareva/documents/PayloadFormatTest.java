@@ -8,6 +8,11 @@ import static org.nareva.documents.testing.TestFederation.createPayload;
 import static org.nareva.documents.testing.TestFederation.getHeaders;
 import static org.nareva.documents.testing.TestFederation.sumMasked;
 
+import java.nio.ByteBuffer;
+import org.nareva.masking.Mask;
+import org.nareva.masking.Packing;
+import org.nareva.masking.Segment;
+import org.nareva.masking.SegmentMasker;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import java.io.ByteArrayOutputStream;
@@ -23,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.documents.testing.TestFederation;
 import org.nareva.documents.testing.TestFederation.Contribution;
-import org.nareva.masking.ExpandedMask;
 import org.nareva.masking.ModulusSwitch;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Header;
@@ -37,7 +41,6 @@ class PayloadFormatTest {
   private static List<SiteShares> shares;
   private static Contribution first;
 
-  private byte[] maskStorage;
 
   @TempDir Path directory;
 
@@ -70,45 +73,29 @@ class PayloadFormatTest {
   }
 
   @Test
-  void expandedMaskGivesThePayloadOfTheStreamedMask() throws IOException {
-    int[] key = spec.createMask().sampleKey(TestFederation.createRandom("key"));
-    int[] release = first.masked().clone();
-    spec.createMask().remove(release, key);
-    var output = new ByteArrayOutputStream();
-    ShareBundle bundle = ShareBundle.newBuilder().addSites(first.shares()).build();
-
-    int[] fingerprint = PayloadFormat.writeMasked(output, spec, release, expandMask(key), bundle);
-
-    assertThat(output.toByteArray()).isEqualTo(first.payload());
-    assertThat(Ints.asList(fingerprint)).isEqualTo(first.getHeader().getFingerprintList());
-  }
-
-  @Test
-  void refusesAMaskThatWasCorruptedInMemory() {
-    ExpandedMask mask = expandMask(first.key());
-    // Clearing one bit keeps every value a residue.
-    int index = Bytes.indexOf(maskStorage, (byte) 1);
-    maskStorage[index] = 0;
-    assertRefused(
-        Reason.INTEGRITY_FAILURE,
-        () ->
-            PayloadFormat.writeMasked(
-                new ByteArrayOutputStream(),
-                spec,
-                new int[spec.getPaddedLength()],
-                mask,
-                ShareBundle.getDefaultInstance()));
-  }
-
-  @Test
   void sitePayloadIsSwitchedAndOpensToReleasePlusRoundingError() throws IOException {
     int[] release = new int[spec.getPaddedLength()];
     int[] contribution = release.clone();
     var output = new ByteArrayOutputStream();
     ShareBundle bundle = ShareBundle.newBuilder().addSites(first.shares()).build();
 
-    int[] fingerprint =
-        PayloadFormat.writeMasked(output, spec, contribution, expandMask(first.key()), bundle);
+    Packing packing = spec.createPacking(PayloadKind.SITE);
+    ByteBuffer packed = ByteBuffer.allocate((int) packing.getPackedSize(release.length));
+    var masker =
+        new SegmentMasker(
+            spec.createMask(),
+            first.key(),
+            new Segment(0, 0, release.length),
+            packing,
+            spec.createFingerprint());
+    for (int start = 0; start < release.length; start += Mask.GROUP_LENGTH) {
+      int[] group = new int[Math.min(Mask.GROUP_LENGTH, release.length - start)];
+      masker.maskNext(group, group.length, packed);
+      System.arraycopy(group, 0, contribution, start, group.length);
+    }
+    int[] fingerprint = masker.finishSegment();
+    output.write(packed.array(), 0, packed.position());
+    bundle.writeTo(output);
 
     int uploadBits = spec.getMessage().getUploadBits();
     assertThat(output.size())
@@ -126,16 +113,6 @@ class PayloadFormatTest {
     PayloadFormat.addTo(opened, file, spec, PayloadKind.SITE);
     spec.createMask().remove(opened, first.key());
     assertThat(opened).isEqualTo(contribution);
-  }
-
-  private ExpandedMask expandMask(int[] key) {
-    maskStorage = new byte[Integer.BYTES * spec.getPaddedLength()];
-    return new ExpandedMask(
-        spec.getModulus(),
-        spec.getMaskTerms().createSeed(),
-        key,
-        spec.getPaddedLength(),
-        maskStorage);
   }
 
   @Test

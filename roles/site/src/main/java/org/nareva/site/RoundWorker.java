@@ -186,8 +186,8 @@ final class RoundWorker implements Runnable {
     modelFile = usesWeights ? version.getWeights() : download.model();
     site.models().fetchModel(version, modelFile, ModelCache.createSource(site.upstream(), version));
     if (progress.checksModelFirst()) {
-      try (var workspace = site.workspaces().acquire(settings.dimension())) {
-        site.readModel(modelFile, workspace);
+      try (var workspace = site.workspaces().acquire()) {
+        site.openModel(modelFile, workspace).close();
       }
     }
     progress = progress.withModel(download.model());

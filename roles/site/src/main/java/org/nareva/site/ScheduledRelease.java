@@ -1,5 +1,8 @@
 package org.nareva.site;
 
+import org.nareva.site.training.TrainingInput;
+import org.nareva.site.release.Clipping;
+import org.nareva.site.release.RoundedUpdate;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -41,8 +44,7 @@ final class ScheduledRelease implements AutoCloseable {
   private @Nullable PendingGrant grant;
   private TrainingOutcome outcome = TrainingOutcome.SUCCEEDED;
 
-  /** The part of a sum over patients that is added after the noise. */
-  private int @Nullable [] quotients;
+  private @Nullable TrainingInput input;
 
   ScheduledRelease(SiteContext site, SiteAction.Draw draw, ReleaseSchedule schedule) {
     this.site = site;
@@ -54,9 +56,10 @@ final class ScheduledRelease implements AutoCloseable {
   /** Writes the payload to the outbox, without syncing it, and returns its header. */
   Signed buildPayload(BlobRef modelFile) throws IOException, InterruptedException {
     long readyNanos = System.nanoTime();
-    try (var workspace = site.workspaces().acquire(draw.spec().getCalibration().dimension())) {
+    try (var workspace = site.workspaces().acquire()) {
       long coreWaitNanos = site.training().sharesCores() ? System.nanoTime() - readyNanos : 0;
-      FloatTensors model = site.readModel(modelFile, workspace);
+      TrainingInput model = site.openModel(modelFile, workspace);
+      input = model;
       requireTimeForRelease();
       site.unpaidTrainingLimit().recordTraining();
       site.storageMonitor().suspendProbes(schedule.duration());
@@ -69,8 +72,9 @@ final class ScheduledRelease implements AutoCloseable {
               .setTotalSpent(draw.totalSpent());
       grant =
           new PendingGrant(site.upstream(), request.build(), getTimeUntil(schedule.getGrantTime()));
+      RoundedUpdate update;
       try {
-        site.listener().accept(trainModel(model, workspace));
+        update = trainModel(model, workspace);
         site.workspaces().awaitContention(getTimeUntil(schedule.buildStart()));
         // After any outcome, since a full disk may have caused a failure that must stay hidden.
         if (!site.storage().hasSpaceForVectors()) {
@@ -78,24 +82,18 @@ final class ScheduledRelease implements AutoCloseable {
         }
       } catch (InterruptedException | RefusedException failure) {
         // Also if the trainer has ended: the next round's check-in must not show whether it had.
-        PlatformTask.run(workspace::replaceArrays);
+        workspace.discardBuffer();
         throw failure;
       }
 
       var builder = new ReleaseBuilder(site.config(), site.outbox());
-      int[] release = workspace.getReleaseBuffer();
+      ReleaseBuilder.Listener listener =
+          (start, values, count) ->
+              site.listener().accept(new SiteEvent.ValuesMasked(round, start, values, count));
       Signed header =
           PlatformTask.call(
-              () -> {
-                ReleaseSecrets secrets =
-                    workspace.getGenerator().deriveSecrets(draw.spec(), release, quotients);
-                secrets.noise().addTo(release, draw.spec().getCalibration());
-                if (quotients != null) {
-                  SiteSum.addQuotients(release, quotients);
-                }
-                return builder.writePayload(release, secrets, draw.spec(), draw.totalSpent());
-              });
-      site.listener().accept(new SiteEvent.ReleaseDrawn(round, release));
+              () -> builder.writePayload(update, draw.spec(), draw.totalSpent(), listener));
+      site.listener().accept(new SiteEvent.ReleaseDrawn(round));
       PlatformTask.run(() -> builder.verifyPayload(header, draw.spec()));
       return header;
     }
@@ -135,6 +133,10 @@ final class ScheduledRelease implements AutoCloseable {
     if (grant != null) {
       grant.close();
     }
+    if (input != null) {
+      // Freeing a large file takes time, which must not delay the release.
+      PlatformTask.EXECUTOR.execute(input::close);
+    }
   }
 
   /** Returns once the site may send the release or a decline. */
@@ -157,48 +159,50 @@ final class ScheduledRelease implements AutoCloseable {
     }
   }
 
-  /** Leaves the rounded update, or the encoded failure, in the workspace's release buffer. */
-  private SiteEvent trainModel(FloatTensors model, Workspace workspace)
+  /** Returns the rounded update, or the encoded failure. */
+  private RoundedUpdate trainModel(TrainingInput model, Workspace workspace)
       throws IOException, InterruptedException {
-    if (draw.spec().getCalibration().query().hasPatientUnit()) {
-      long trainingStartNanos = System.nanoTime();
-      Training.PatientResult result;
-      try {
-        result =
-            site.training()
-                .computePatientSum(model, draw.spec(), workspace.getReleaseBuffer(), schedule);
-      } catch (InterruptedException interrupt) {
-        hasUnfinishedOverrun =
-            System.nanoTime() - trainingStartNanos >= schedule.duration().toNanos();
-        if (hasUnfinishedOverrun) {
-          recordOverrun();
-        }
-        throw interrupt;
-      }
-      quotients = result.quotients();
-      if (result.outcome() == TrainingOutcome.LATE) {
-        recordOverrun();
-      }
-      return new SiteEvent.Trained(round);
-    }
+    RoundedUpdate update;
     try {
-      site.training().computeRoundedUpdate(model, round, workspace.getReleaseBuffer(), schedule);
-      return new SiteEvent.Trained(round);
+      update =
+          draw.spec().getCalibration().query().hasPatientUnit()
+              ? computePatientSum(model)
+              : site.training().computeRoundedUpdate(model, round, schedule);
     } catch (ExecutionException failure) {
       if (failure.getCause() instanceof TrainerSetupException setupFailure) {
         throw setupFailure;
       }
-      PlatformTask.run(
-          () -> {
-            workspace.replaceArrays();
-            Release.encodeFailure(workspace.getReleaseBuffer(), draw.spec().getCalibration());
-          });
+      workspace.discardBuffer();
       var event =
           new SiteEvent.TrainingFailed(
               round, Objects.requireNonNullElse(failure.getCause(), failure));
       outcome = event.getOutcome();
-      return event;
+      site.listener().accept(event);
+      return PlatformTask.call(
+          () -> Clipping.encodeFailure(model.reopenValues(), draw.spec().getCalibration()));
     }
+    site.listener().accept(new SiteEvent.Trained(round));
+    return update;
+  }
+
+  private RoundedUpdate computePatientSum(TrainingInput model)
+      throws IOException, InterruptedException {
+    long trainingStartNanos = System.nanoTime();
+    Training.PatientResult result;
+    try {
+      result = site.training().computePatientSum(model, draw.spec(), schedule);
+    } catch (InterruptedException interrupt) {
+      hasUnfinishedOverrun =
+          System.nanoTime() - trainingStartNanos >= schedule.duration().toNanos();
+      if (hasUnfinishedOverrun) {
+        recordOverrun();
+      }
+      throw interrupt;
+    }
+    if (result.outcome() == TrainingOutcome.LATE) {
+      recordOverrun();
+    }
+    return result.sum();
   }
 
   private void recordOverrun() {

@@ -1,5 +1,6 @@
 package org.nareva.site;
 
+import org.nareva.site.training.TrainingInput;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -130,9 +131,10 @@ record SiteContext(
     return snapshotWatcher.map(SnapshotWatcher::getSnapshotDirectory);
   }
 
-  /** Reads and checks the downloaded {@code model}. */
-  FloatTensors readModel(BlobRef model, Workspace workspace) throws IOException {
+  /** Opens and checks the downloaded {@code model}. */
+  TrainingInput openModel(BlobRef model, Workspace workspace) throws IOException {
+    int dimension = config.getRoster().getSettings().dimension();
     return PlatformTask.call(
-        () -> training.readModel(models.getPath(model), workspace.getModelBuffer()));
+        () -> training.openModel(models.getPath(model), () -> workspace.getModelBuffer(dimension)));
   }
 }

@@ -8,9 +8,6 @@ import org.nareva.site.storage.StorageMonitor;
 
 /** The cores, the memory and the disk space that the sites of one process share. Thread-safe. */
 public final class SiteProcess {
-  /** Four bytes of noise, and the mask at a usual modulus. The heap has slack for a wider one. */
-  private static final int SECRET_BYTES_PER_VALUE = 6;
-
   private final int siteCount;
   private final WorkspacePool workspaces;
   private final ToLongFunction<Path> usableSpace;
@@ -32,11 +29,6 @@ public final class SiteProcess {
     this.usableSpace = usableSpace;
     this.siteCount = siteCount;
     workspaces = new WorkspacePool(countWorkspaces(siteCount));
-  }
-
-  /** Returns the heap bytes that the process's noise and masks take. */
-  public static long computeSecretsSize(int siteCount, int dimension) {
-    return (long) countWorkspaces(siteCount) * SECRET_BYTES_PER_VALUE * dimension;
   }
 
   int getSiteCount() {

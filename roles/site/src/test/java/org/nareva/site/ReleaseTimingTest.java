@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import org.nareva.site.release.RoundedUpdates;
+import org.nareva.site.training.TrainingInput;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -166,9 +168,12 @@ class ReleaseTimingTest {
             model.layout(),
             duration,
             /* sharesCores= */ true);
-    int[] rounded = new int[Release.getLength(DIMENSION)];
+    long[] rounded;
     try (var training = new Training(config, plan)) {
-      training.computeRoundedUpdate(model, 1, rounded, ReleaseSchedule.create(duration, DIMENSION));
+      var schedule = ReleaseSchedule.create(duration, DIMENSION);
+      rounded =
+          RoundedUpdates.readValues(
+              training.computeRoundedUpdate(TrainingInput.wrap(model), 1, schedule), DIMENSION, 1);
     }
     assertThat(rounded[0]).as("the intercept's change, for a rate under one half").isNegative();
   }

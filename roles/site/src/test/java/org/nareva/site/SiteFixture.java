@@ -39,6 +39,8 @@ public final class SiteFixture implements AutoCloseable {
   /** Takes effect at the next start. */
   Duration trainingDuration = Duration.ofMillis(400);
 
+  final ReleaseCollector releases = new ReleaseCollector();
+
   private final List<SiteEvent> events = new CopyOnWriteArrayList<>();
   private final BlockingQueue<SiteEvent> unreadEvents = new LinkedBlockingQueue<>();
   private SiteNode node;
@@ -132,14 +134,14 @@ public final class SiteFixture implements AutoCloseable {
   }
 
   private void recordEvent(SiteEvent event) {
+    if (event instanceof SiteEvent.ValuesMasked) {
+      releases.accept(event);
+      return;
+    }
     eventObserver.accept(event);
     boolean crashes = event.getClass() == crashPoint;
-    SiteEvent copy =
-        event instanceof SiteEvent.ReleaseDrawn(long round, int[] release)
-            ? new SiteEvent.ReleaseDrawn(round, release.clone())
-            : event;
-    events.add(copy);
-    unreadEvents.add(copy);
+    events.add(event);
+    unreadEvents.add(event);
     if (crashes) {
       try {
         new CountDownLatch(1).await();

@@ -446,7 +446,7 @@ class SiteRoundTest {
   }
 
   private int[] getLastRelease() {
-    return site.getEvents(SiteEvent.ReleaseDrawn.class).getLast().release();
+    return site.releases.getRelease(site.getEvents(SiteEvent.ReleaseDrawn.class).getLast().round());
   }
 
   private static float[] createUpdate(float lastValue) {

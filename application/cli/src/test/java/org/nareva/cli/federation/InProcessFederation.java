@@ -2,6 +2,7 @@ package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.fail;
 
+import org.nareva.privacy.Release;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
@@ -363,10 +364,13 @@ final class InProcessFederation implements AutoCloseable {
             event -> {
               if (event instanceof SiteEvent.Delivered) {
                 receiptCount.incrementAndGet();
-              } else if (event instanceof SiteEvent.ReleaseDrawn drawn) {
-                releases
-                    .computeIfAbsent(drawn.round(), _ -> new ConcurrentHashMap<>())
-                    .put(id, drawn.release().clone());
+              } else if (event instanceof SiteEvent.ValuesMasked masked) {
+                int length = Release.getLength(config.getRoster().getSettings().dimension());
+                int[] release =
+                    releases
+                        .computeIfAbsent(masked.round(), _ -> new ConcurrentHashMap<>())
+                        .computeIfAbsent(id, _ -> new int[length]);
+                System.arraycopy(masked.values(), 0, release, masked.start(), masked.count());
               }
             });
     return () -> {

@@ -1,5 +1,6 @@
 package org.nareva.model.hospital;
 
+import org.nareva.tensors.TensorInfo;
 import java.util.Map;
 import java.util.Optional;
 import org.nareva.tensors.FloatTensors;
@@ -26,12 +27,12 @@ public record InterceptQuery(double share, double scale) {
   }
 
   /** Returns the query in the metadata of {@code model}, if it has one. */
-  public static Optional<InterceptQuery> findIn(FloatTensors model)
+  public static Optional<InterceptQuery> findIn(TensorInfo model)
       throws InvalidTensorFileException {
     return model.metadata().containsKey(SHARE) ? Optional.of(readFrom(model)) : Optional.empty();
   }
 
-  static InterceptQuery readFrom(FloatTensors model) throws InvalidTensorFileException {
+  static InterceptQuery readFrom(TensorInfo model) throws InvalidTensorFileException {
     return createFromStored(
         MetadataNumbers.parseNonNegative(model, SHARE),
         MetadataNumbers.parseNonNegative(model, SCALE));

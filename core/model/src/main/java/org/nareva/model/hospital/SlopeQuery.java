@@ -1,5 +1,6 @@
 package org.nareva.model.hospital;
 
+import org.nareva.tensors.TensorInfo;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
@@ -27,7 +28,7 @@ public record SlopeQuery(double candidate) {
   private static final int BISECTION_COUNT = 40;
 
   /** Returns the query in the metadata of {@code model}, if it has one. */
-  public static Optional<SlopeQuery> findIn(FloatTensors model) throws InvalidTensorFileException {
+  public static Optional<SlopeQuery> findIn(TensorInfo model) throws InvalidTensorFileException {
     return model.metadata().containsKey(CANDIDATE)
         ? Optional.of(createFromStored(MetadataNumbers.parseNonNegative(model, CANDIDATE)))
         : Optional.empty();

@@ -6,7 +6,7 @@ import org.nareva.protocol.RefusedException;
 public final class DamagedReleaseException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  DamagedReleaseException(long round, RefusedException cause) {
+  DamagedReleaseException(long round, RuntimeException cause) {
     super(
         "the payload of round %d is damaged, and was neither sent nor paid for: %s"
             .formatted(round, cause.getMessage()),

@@ -1,5 +1,8 @@
 package org.nareva.site.release;
 
+import org.nareva.masking.Keystream;
+import org.nareva.privacy.Release;
+import org.nareva.tensors.FloatSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,17 +58,15 @@ public final class ReleaseWarmUp {
     RoundSpec spec =
         RoundSpec.createForWarmUp(config.getRoster(), Math.min(dimension, MAX_DIMENSION));
     var builder = new ReleaseBuilder(config, outbox);
-    var generator = new ReleaseSecrets.Generator();
+    var zeros = FloatSource.wrap(new float[spec.getCalibration().dimension()]);
     Path file = outbox.getPath(spec.getRound());
     try {
+      int[] noise = new int[spec.getPaddedLength()];
+      Release.addNoise(noise, spec.getCalibration(), Keystream.createSecret());
+      decodeTrainingCopies(file, noise, spec.getCalibration(), releaseCount);
       for (int index = 0; index < releaseCount; index++) {
-        int[] release = new int[spec.getPaddedLength()];
-        ReleaseSecrets secrets = generator.deriveSecrets(spec, release, /* quotients= */ null);
-        secrets.noise().addTo(release, spec.getCalibration());
-        if (index == 0) {
-          decodeTrainingCopies(file, release, spec.getCalibration(), releaseCount);
-        }
-        Signed header = builder.writePayload(release, secrets, spec, /* totalSpent= */ 0);
+        RoundedUpdate update = Clipping.clipUpdate(zeros, /* clipNorm= */ 1, /* weight= */ 1);
+        Signed header = builder.writePayload(update, spec, /* totalSpent= */ 0, (_, _, _) -> {});
         builder.verifyPayload(header, spec);
         var _ = config.getSelf().verifyWithAnyKey(SIGNATURE_DOMAIN, header);
       }

@@ -1,5 +1,13 @@
 package org.nareva.site.training;
 
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import java.nio.channels.FileChannel;
+import org.nareva.masking.Segment;
+import org.nareva.tensors.FileFloats;
+import org.nareva.tensors.FloatSource;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -38,7 +46,7 @@ import org.slf4j.LoggerFactory;
  * <p>Everything that the command produces may depend on records. So its output goes to a log file
  * of its own, and no exception quotes it, not even a tensor's name.
  */
-public final class CommandTrainer implements Trainer {
+public final class CommandTrainer implements StreamingTrainer {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommandTrainer.class);
   private static final String DIRECTORY_NAME = "trainer";
 
@@ -73,20 +81,15 @@ public final class CommandTrainer implements Trainer {
   }
 
   @Override
-  public float[] computeUpdate(float[] model, long round) throws IOException, InterruptedException {
-    return computeUpdate(ModelFile.createTensors(model), round, TimeBudget.createUnlimited());
-  }
-
-  @Override
-  public float[] computeUpdate(FloatTensors model, long round, TimeBudget budget)
+  public FloatSource streamUpdate(TrainingInput model, long round, TimeBudget budget)
       throws IOException, InterruptedException {
     try (var run = new RunDirectory(directory)) {
-      writeInput(run, model, round);
+      FileFloats update = prepareFiles(run, model, round);
       ProcessBuilder builder =
           createBuilder(sandbox.createCommand(run, TrainerProcess.wrapCommand(config.command())));
       builder.environment().putAll(createRunEnvironment(run, round, budget));
       return TrainerProcess.run(
-              builder, getLogFile(node, round), (input, size) -> readUpdate(input, size, model))
+              builder, getLogFile(node, round), (input, size) -> readUpdate(input, size, model, update))
           .orElseThrow(() -> new IOException("the command wrote no regular file at NAREVA_OUTPUT"));
     } catch (IOException | InterruptedException e) {
       if (e instanceof TrainerSetupException && round != TrainerTrial.ROUND) {
@@ -116,7 +119,11 @@ public final class CommandTrainer implements Trainer {
     }
   }
 
-  private static void writeInput(RunDirectory run, FloatTensors model, long round)
+  /**
+   * Writes the input, and returns the file for the update. That has no name, and takes its space
+   * before the command starts, so that a full disk cannot fail the run.
+   */
+  private static FileFloats prepareFiles(RunDirectory run, TrainingInput model, long round)
       throws TrainerSetupException {
     try {
       run.createDirectory();
@@ -125,8 +132,18 @@ public final class CommandTrainer implements Trainer {
         run.deleteStaleSiblings();
       }
       try (OutputStream stream = Files.newOutputStream(run.getModelFile())) {
-        Safetensors.writeFloats(stream, model);
+        Safetensors.writeFloats(stream, model.layout(), model.metadata(), model.getValues());
       }
+      FileChannel channel =
+          model.addResource(
+              FileChannel.open(
+                  run.getPath().resolve("update"), CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE));
+      var update = new FileFloats(channel, 0, model.getValues().getLength());
+      float[] zeros = new float[Segment.CHUNK_LENGTH];
+      for (int start = 0; start < update.length(); start += zeros.length) {
+        update.write(start, zeros, 0, Math.min(zeros.length, update.length() - start));
+      }
+      return update;
     } catch (IOException failure) {
       throw new TrainerSetupException(failure);
     }
@@ -164,11 +181,11 @@ public final class CommandTrainer implements Trainer {
     return environment;
   }
 
-  private float[] readUpdate(InputStream pipe, long size, FloatTensors model) throws IOException {
+  private FloatSource readUpdate(InputStream pipe, long size, TrainingInput model, FileFloats update) throws IOException {
     var input = new BufferedInputStream(pipe);
-    FloatTensors result;
+    Map<String, String> metadata;
     try {
-      // Checked before any value is read, so the file cannot decide how much memory is allocated.
+      // Checked before any value is read, so the file cannot decide how much is stored.
       var layout = Safetensors.peekLayout(input, size);
       Optional<String> missing = layout.findMissing(model.layout());
       if (missing.isPresent()) {
@@ -177,21 +194,22 @@ public final class CommandTrainer implements Trainer {
       if (!layout.equals(model.layout())) {
         throw new IOException("NAREVA_OUTPUT has a floating-point tensor that the model lacks");
       }
-      result = Safetensors.readFloats(input, size);
+      metadata = Safetensors.copyFloats(input, size, update);
     } catch (InvalidTensorFileException _) {
       throw new IOException("NAREVA_OUTPUT is not a valid safetensors file");
     }
+    var difference = new WeightDifference(model, model.getValues());
     if (node.getRoster().getSettings().unit() == PrivacyUnit.HOSPITAL) {
-      WeightDifference.subtractModel(result.values(), model);
-    } else if (result.metadata().containsKey(PATIENT_SUM_KEY)) {
-      WeightDifference.clearFrozen(result.values(), model);
+      difference.subtractModel(update, update);
+    } else if (metadata.containsKey(PATIENT_SUM_KEY)) {
+      difference.clearFrozen(update, update);
     } else {
       throw new IOException(
           "under the patient unit, NAREVA_OUTPUT must be a sum of clipped updates, with the metadata key "
               + PATIENT_SUM_KEY
               + "; use nareva.run_patient_trainer");
     }
-    return result.values();
+    return update;
   }
 
   /** Throws if {@code node} has an own trainer, and cannot write to that trainer's directory. */

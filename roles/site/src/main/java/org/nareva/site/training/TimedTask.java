@@ -1,5 +1,6 @@
 package org.nareva.site.training;
 
+import org.nareva.tensors.SegmentPool;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
@@ -57,10 +58,10 @@ public final class TimedTask {
     }
   }
 
-  /** The owner of a monitor, such as a class's loader, may itself be waiting for a core. */
+  /** The owner of a monitor, such as a class's loader, or a segment's task may itself be waiting for a core. */
   private static boolean isRunnable(Thread thread) {
     Thread.State state = thread.getState();
-    return state == Thread.State.RUNNABLE || state == Thread.State.BLOCKED;
+    return state == Thread.State.RUNNABLE || state == Thread.State.BLOCKED || SegmentPool.isServing(thread);
   }
 
   private static long getCpuNanos(Thread thread) {

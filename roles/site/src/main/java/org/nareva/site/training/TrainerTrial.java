@@ -1,5 +1,7 @@
 package org.nareva.site.training;
 
+import org.nareva.tensors.TensorFile;
+import org.nareva.tensors.TensorInfo;
 import org.nareva.config.InitialModel;
 import java.util.Optional;
 import com.google.common.collect.Comparators;
@@ -109,7 +111,11 @@ public final class TrainerTrial {
   public static Result measureTrial(NodeConfig config, Trainer trainer, boolean sharesCores)
       throws IOException {
     Settings settings = config.getRoster().getSettings();
-    FloatTensors model = readModel(config);
+    Optional<Path> modelFile = findModelFile(config);
+    TensorInfo model;
+    try (TrainingInput input = openModel(config, modelFile)) {
+      model = TensorInfo.of(input.layout(), input.metadata());
+    }
     TensorNames names = TensorNames.parseMetadata(model.metadata());
     Duration configured = config.getPolicy().trainingDuration();
     Duration limit = ReleaseSchedule.getMaxDuration(settings.schedule().deadline());
@@ -121,7 +127,7 @@ public final class TrainerTrial {
         measureTrainer(
             config,
             new TrainingPlan(trainer, model.layout(), names, minimum, sharesCores),
-            model,
+            modelFile,
             createTrialSchedule(config, maximum));
     Duration duration = Comparators.min(selectDuration(trialTime, minimum), maximum);
     var schedule = ReleaseSchedule.create(duration, settings.dimension());
@@ -200,16 +206,20 @@ public final class TrainerTrial {
 
   /** Returns the shortest time of the runs, which end once one fits the duration of the plan. */
   private static Duration measureTrainer(
-      NodeConfig config, TrainingPlan plan, FloatTensors model, ReleaseSchedule schedule)
+      NodeConfig config, TrainingPlan plan, Optional<Path> modelFile, ReleaseSchedule schedule)
       throws IOException {
     boolean isCommand = config.getTrainer().isPresent();
-    int[] rounded = new int[Release.getLength(model.values().length)];
     Duration shortest = schedule.trainingTimeout();
     try (var training = new Training(config, plan)) {
       for (int count = 0; count < (isCommand ? 1 : MAX_RUN_COUNT); count++) {
-        // A trainer may overwrite its model.
-        var copy = new FloatTensors(model.layout(), model.values().clone(), model.metadata());
-        shortest = Comparators.min(shortest, training.runTrial(copy, rounded, schedule));
+        try (TrainingInput input = openModel(config, modelFile)) {
+          // As in a round, loading the model precedes the timed part.
+          TrainingInput model =
+              plan.trainer() instanceof StreamingTrainer
+                  ? input
+                  : TrainingInput.wrap(input.loadTensors());
+          shortest = Comparators.min(shortest, training.runTrial(model, schedule));
+        }
         if (selectDuration(shortest, plan.duration()).equals(plan.duration())) {
           break;
         }
@@ -238,19 +248,27 @@ public final class TrainerTrial {
     return new InterruptedIOException("the trainer's trial was interrupted");
   }
 
-  private static FloatTensors readModel(NodeConfig config) throws IOException {
+  private static TrainingInput openModel(NodeConfig config, Optional<Path> file)
+      throws IOException {
+    return file.isPresent()
+        ? TrainingInput.open(file.get())
+        : TrainingInput.createZeros(config.getRoster().getSettings().dimension());
+  }
+
+  /** Returns the checked file of the trial's model, or nothing for the built-in model of zeros. */
+  private static Optional<Path> findModelFile(NodeConfig config) throws IOException {
     int dimension = config.getRoster().getSettings().dimension();
     Path file = config.getTrainer().map(TrainerConfig::trialModel).orElse(null);
     if (file == null) {
-      Optional<InitialModel> initial = config.readInitialModel();
-      return initial.isPresent() ? initial.get().readValues() : ModelFile.createTensors(new float[dimension]);
+      return config.readInitialModel().map(InitialModel::file);
     }
-    FloatTensors model = ModelFile.readFinite(file);
-    if (model.values().length != dimension) {
-      throw new ConfigException(
-          "trainer.trial_model %s has %d values, but the federation's dimension is %d"
-              .formatted(file, model.values().length, dimension));
+    try (TensorFile model = ModelFile.openFinite(file)) {
+      if (model.getLength() != dimension) {
+        throw new ConfigException(
+            "trainer.trial_model %s has %d values, but the federation's dimension is %d"
+                .formatted(file, model.getLength(), dimension));
+      }
     }
-    return model;
+    return Optional.of(file);
   }
 }

@@ -1,5 +1,11 @@
 package org.nareva.site.training;
 
+import java.util.function.Supplier;
+import org.nareva.config.Roster;
+import org.nareva.site.release.Clipping;
+import org.nareva.site.release.RoundedUpdate;
+import org.nareva.tensors.FloatSource;
+import org.nareva.tensors.FrozenTensors;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -66,12 +72,12 @@ public final class Training implements AutoCloseable {
   private volatile Duration minDuration = Duration.ZERO;
   private volatile boolean lastModelRefused;
 
-  @SuppressWarnings("ArrayRecordComponent")
-  public // Too large to copy, and never compared.
-  record PatientResult(int[] quotients, TrainingOutcome outcome) {}
+  public record PatientResult(RoundedUpdate sum, TrainingOutcome outcome) {}
 
-  private interface Task {
-    void run(TimeBudget budget) throws Exception;
+  private record TimedResult<T>(T value, Duration time) {}
+
+  private interface Task<T> {
+    T run(TimeBudget budget) throws Exception;
   }
 
   public Training(NodeConfig config, TrainingPlan plan) {
@@ -113,25 +119,35 @@ public final class Training implements AutoCloseable {
     return lastModelRefused;
   }
 
-  /** Reads a finite model of the trainer's layout, or refuses it with {@code INVALID_MODEL}. */
-  public FloatTensors readModel(Path file, float[] buffer) throws IOException {
+  /**
+   * Opens a finite model of the trainer's layout, or refuses it with {@code INVALID_MODEL}. Only a
+   * trainer that needs it on the heap calls {@code buffer}.
+   */
+  public TrainingInput openModel(Path file, Supplier<float[]> buffer) throws IOException {
     lastModelRefused = true;
-    FloatTensors model = readCheckedModel(file, buffer);
-    lastModelRefused = false;
-    return model;
-  }
-
-  private FloatTensors readCheckedModel(Path file, float[] buffer) throws IOException {
-    FloatTensors model;
-    TensorNames names;
     try {
-      model = TrainingCopy.read(file, buffer);
-      names = TensorNames.parseMetadata(model.metadata());
+      TrainingInput model =
+          plan.trainer() instanceof StreamingTrainer
+              ? TrainingInput.open(file)
+              : TrainingInput.wrap(TrainingCopy.read(file, buffer.get()));
+      try {
+        checkModel(model);
+      } catch (IOException | RuntimeException failure) {
+        model.close();
+        throw failure;
+      }
+      lastModelRefused = false;
+      return model;
     } catch (InvalidTensorFileException _) {
       throw new RefusedException(
           Reason.INVALID_MODEL, "the model is neither valid safetensors nor a training copy");
     }
-    if (!isValid(model.values())) {
+  }
+
+  private void checkModel(TrainingInput model) throws IOException {
+    TensorNames names = TensorNames.parseMetadata(model.metadata());
+    var _ = FrozenTensors.parse(model); // A failure during training would cost budget.
+    if (model.getValues().getLength() != dimension || !model.isFinite()) {
       throw new RefusedException(
           Reason.INVALID_MODEL, "the model does not consist of " + dimension + " finite values");
     }
@@ -146,71 +162,73 @@ public final class Training implements AutoCloseable {
           "[trainer] needs an averaging run: start one with 'nareva model publish', create the"
               + " federation with model.optimizer = \"averaging\", or remove [trainer]");
     }
-    return model;
   }
 
   /**
-   * Trains, and overwrites {@code rounded} with the clipped and rounded update. An interrupt or the
-   * timeout interrupts the trainer, but does not wait for it: it may go on writing to both arrays.
-   *
-   * @return the time that counted toward the timeout
+   * Trains, and returns the clipped and rounded update. An interrupt or the timeout interrupts the
+   * trainer, but does not wait for it: it may go on writing to the model's array.
    */
-  public Duration computeRoundedUpdate(
-      FloatTensors model, long round, int[] rounded, ReleaseSchedule schedule)
+  public RoundedUpdate computeRoundedUpdate(
+      TrainingInput model, long round, ReleaseSchedule schedule)
       throws ExecutionException, InterruptedException {
-    return runTask(
-        budget -> roundUpdate(computeUpdate(model, round, budget), rounded),
-        schedule,
-        schedule.trainingTimeout());
+    return runTask(budget -> clipUpdate(model, round, budget), schedule, schedule.trainingTimeout())
+        .value();
   }
 
   /** Does a round's work on {@code model} under the roster's unit, and returns its time. */
-  Duration runTrial(FloatTensors model, int[] rounded, ReleaseSchedule schedule)
+  Duration runTrial(TrainingInput model, ReleaseSchedule schedule)
       throws ExecutionException, InterruptedException {
-    if (config.getRoster().getSettings().unit() == PrivacyUnit.HOSPITAL) {
-      return computeRoundedUpdate(model, TrainerTrial.ROUND, rounded, schedule);
-    }
+    Roster roster = config.getRoster();
     Optional<PatientTrainer> trainer = plan.trainer().findPatientTrainer();
-    Task task =
-        trainer.isPresent()
-            ? _ -> trainer.get().runTrial(model)
-            : _ -> computeTrustedSum(model, TrainerTrial.ROUND);
-    return runTask(task, schedule, schedule.trainingTimeout());
+    Task<?> task;
+    if (roster.getSettings().unit() == PrivacyUnit.HOSPITAL) {
+      task = budget -> clipUpdate(model, TrainerTrial.ROUND, budget);
+    } else if (trainer.isPresent()) {
+      task =
+          _ -> {
+            trainer.get().runTrial(model.loadTensors());
+            return true;
+          };
+    } else {
+      task =
+          _ ->
+              computeTrustedSum(
+                  model,
+                  TrainerTrial.ROUND,
+                  RoundSpec.computeCalibration(roster, dimension, roster.getSites().size()));
+    }
+    return runTask(task, schedule, schedule.trainingTimeout()).time();
   }
 
   /**
-   * Sums over the patients, for as long as the round lasts, and applies {@link
-   * SiteSum#splitValues}. An overrun lengthens the duration of later rounds.
+   * Sums over the patients, for as long as the round lasts, and bounds the sum. An overrun
+   * lengthens the duration of later rounds.
    */
   public PatientResult computePatientSum(
-      FloatTensors model, RoundSpec spec, int[] remainders, ReleaseSchedule schedule)
-      throws InterruptedException {
+      TrainingInput model, RoundSpec spec, ReleaseSchedule schedule)
+      throws IOException, InterruptedException {
     Calibration calibration = spec.getCalibration();
     Duration deadline = config.getRoster().getSettings().schedule().deadline();
-    if (plan.trainer()
-        .findPatientTrainer()
-        .filter(trainer -> !trainer.acceptsModel(model))
-        .isPresent()) {
+    Optional<PatientTrainer> checker = plan.trainer().findPatientTrainer();
+    if (checker.isPresent() && !checker.get().acceptsModel(model.loadTensors())) {
       throw new RefusedException(
           Reason.INVALID_MODEL, "the model has a malformed feature encoding");
     }
-    var quotients = new AtomicReference<int[]>();
-    Task task =
+    Task<RoundedUpdate> task =
         _ -> {
           Optional<PatientTrainer> trainer = plan.trainer().findPatientTrainer();
-          SiteSum sum =
-              trainer.isPresent()
-                  ? trainer.get().computeSum(model)
-                  : computeTrustedSum(model, spec.getRound());
-          quotients.set(sum.splitValues(calibration, remainders));
+          return trainer.isPresent()
+              ? Clipping.projectSparseSum(trainer.get().computeSum(model.loadTensors()), calibration)
+              : computeTrustedSum(model, spec.getRound(), calibration);
         };
     try {
-      boolean isLate = runTask(task, schedule, deadline).compareTo(schedule.trainingTimeout()) > 0;
+      TimedResult<RoundedUpdate> result = runTask(task, schedule, deadline);
+      boolean isLate = result.time().compareTo(schedule.trainingTimeout()) > 0;
       if (isLate) {
         lengthenDuration(deadline);
       }
       return new PatientResult(
-          Objects.requireNonNull(quotients.get()),
+          result.value(),
           isLate ? TrainingOutcome.LATE : TrainingOutcome.SUCCEEDED);
     } catch (ExecutionException failure) {
       LOGGER.error(
@@ -235,32 +253,35 @@ public final class Training implements AutoCloseable {
   }
 
   /** Sets no cutoff, since one patient's work would then decide whether others are summed. */
-  private SiteSum computeTrustedSum(FloatTensors model, long round) throws Exception {
+  private RoundedUpdate computeTrustedSum(TrainingInput model, long round, Calibration calibration) throws Exception {
     Settings settings = config.getRoster().getSettings();
     if (!config.getPolicy().trustsTrainerClipping()
         || settings.optimizer() != Optimizer.AVERAGING) {
       throw new ConfigException(
           "under the patient unit, an own trainer needs model.optimizer \"averaging\", and trust_trainer_clipping = true in policy.toml");
     }
-    return SiteSum.fromTrustedUpdate(
+    return Clipping.projectTrustedSum(
         computeUpdate(model, round, TimeBudget.createUnlimited()),
+ calibration,
         settings.clipNorm(),
         config.getSelf().weight());
   }
 
-  private Duration runTask(Task task, ReleaseSchedule schedule, Duration timeout)
+  private <T> TimedResult<T> runTask(Task<T> task, ReleaseSchedule schedule, Duration timeout)
       throws ExecutionException, InterruptedException {
-    return TimedTask.run(
+    var value = new AtomicReference<T>();
+    Duration time = TimedTask.run(
         elapsed -> {
           trainerLock.acquire();
           try {
-            task.run(() -> schedule.trainerCutoff().minus(elapsed.get()));
+            value.set(task.run(() -> schedule.trainerCutoff().minus(elapsed.get())));
           } finally {
             trainerLock.release();
           }
         },
         timeout,
         /* excludesCoreWaits= */ plan.sharesCores() && config.getTrainer().isEmpty());
+    return new TimedResult<>(Objects.requireNonNull(value.get()), time);
   }
 
   /** Waits until an interrupted command is killed and its files are deleted. */
@@ -271,32 +292,31 @@ public final class Training implements AutoCloseable {
     }
   }
 
-  private float[] computeUpdate(FloatTensors model, long round, TimeBudget budget)
+  private FloatSource computeUpdate(TrainingInput model, long round, TimeBudget budget)
       throws Exception {
-    float[] update = plan.trainer().computeUpdate(model, round, budget);
+    Trainer trainer = plan.trainer();
+    FloatSource update =
+        trainer instanceof StreamingTrainer streaming
+            ? streaming.streamUpdate(model, round, budget)
+            : FloatSource.wrap(trainer.computeUpdate(model.loadTensors(), round, budget));
     if (budget.isExhausted()) {
       LOGGER.warn(
           "{}: the trainer reached its cutoff in round {}, and may have stopped early; see 'nareva doctor'",
           config.getSelf().id(),
           round);
     }
-    if (!isValid(update)) {
+    if (update.getLength() != dimension) {
       throw new IllegalStateException(
           "the update does not consist of " + dimension + " finite values");
     }
     return update;
   }
 
-  private void roundUpdate(float[] update, int[] rounded) {
-    Release.roundUpdate(
-        rounded,
-        update,
+  private RoundedUpdate clipUpdate(TrainingInput model, long round, TimeBudget budget)
+      throws Exception {
+    return Clipping.clipUpdate(
+        computeUpdate(model, round, budget),
         config.getRoster().getSettings().clipNorm(),
-        config.getSelf().weight(),
-        Keystream.createSecret());
-  }
-
-  private boolean isValid(float[] values) {
-    return values.length == dimension && Vectors.isFinite(values);
+        config.getSelf().weight());
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import org.nareva.site.release.RoundedUpdates;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -134,13 +135,12 @@ class CommandTrainerTest {
             "if [ $NAREVA_ROUND = 1 ]; then (sleep 600; true) & sleep 600; fi; " + COPY_TRAINED);
     TrainingPlan plan = runTrial(site);
     var training = new Training(site, plan);
-    int[] rounded = new int[Release.getLength(3)];
     Thread worker =
         Thread.startVirtualThread(
             new FutureTask<>(
                 () ->
                     training.computeRoundedUpdate(
-                        MODEL, 1, rounded, ReleaseSchedule.create(TIMEOUT, 3))));
+                        TrainingInput.wrap(MODEL), 1, ReleaseSchedule.create(TIMEOUT, 3))));
     waitUntil(() -> listSleepingProcesses().size() == 2);
     List<ProcessHandle> processes = listSleepingProcesses();
     worker.interrupt();
@@ -344,11 +344,12 @@ class CommandTrainerTest {
             SiteNode.createTrainer(site), calibrated.layout(), TIMEOUT, /* sharesCores= */ false);
 
     try (var training = new Training(site, plan)) {
-      assertThatThrownBy(() -> training.readModel(code.resolve("calibrated"), new float[3]))
+      assertThatThrownBy(() -> training.openModel(code.resolve("calibrated"), () -> new float[3]))
           .isInstanceOf(RefusedException.class)
           .hasMessageContainingAll("nareva model publish", "model.optimizer", "remove [trainer]");
-      assertThat(training.readModel(code.resolve("supplied"), new float[3]).values())
-          .isEqualTo(calibrated.values());
+      try (TrainingInput model = training.openModel(code.resolve("supplied"), () -> new float[3])) {
+        assertThat(model.loadTensors().values()).isEqualTo(calibrated.values());
+      }
     }
   }
 
@@ -367,9 +368,7 @@ class CommandTrainerTest {
     long startMillis = System.currentTimeMillis();
     try (var training = new Training(site, plan)) {
       training.computeRoundedUpdate(
-          MODEL,
-          1,
-          new int[Release.getLength(3)],
+TrainingInput.wrap(MODEL), 1,
           ReleaseSchedule.create(Duration.ofSeconds(16), 3));
     }
     double cutoffSeconds =
@@ -426,20 +425,19 @@ class CommandTrainerTest {
           Thread.sleep(duration);
           return sum;
         };
-    int[] remainders = new int[Release.getLength(3)];
     try (var training =
         new Training(
             site,
             new TrainingPlan(slowTrainer, MODEL.layout(), duration, /* sharesCores= */ false))) {
-      Training.PatientResult result = training.computePatientSum(MODEL, spec, remainders, schedule);
+      Training.PatientResult result = training.computePatientSum(TrainingInput.wrap(MODEL), spec, schedule);
 
       assertThat(result.outcome()).isEqualTo(TrainingOutcome.LATE);
-      assertThat(result.quotients()[0] * spec.getCalibration().quantizationStep() + remainders[0])
-          .isEqualTo(100 * spec.getCalibration().getGrid());
+      assertThat(RoundedUpdates.readValues(result.sum(), 3, spec.getCalibration().quantizationStep())[0])
+          .isEqualTo(100L * spec.getCalibration().getGrid());
       assertThat(training.getDuration()).hasMillis(80);
 
       sum[1] = Float.NaN;
-      assertThatThrownBy(() -> training.computePatientSum(MODEL, spec, remainders, schedule))
+      assertThatThrownBy(() -> training.computePatientSum(TrainingInput.wrap(MODEL), spec, schedule))
           .isInstanceOf(RefusedException.class);
     }
   }
@@ -452,15 +450,14 @@ class CommandTrainerTest {
     RoundSpec spec = RoundSpec.createForWarmUp(site.getRoster(), 3);
     Duration duration = Duration.ofMinutes(1);
     Trainer trainer = (_, _) -> new float[] {30, 0, 0};
-    int[] remainders = new int[Release.getLength(3)];
     try (var training =
         new Training(
             site, new TrainingPlan(trainer, MODEL.layout(), duration, /* sharesCores= */ false))) {
       Training.PatientResult result =
-          training.computePatientSum(MODEL, spec, remainders, ReleaseSchedule.create(duration, 3));
+          training.computePatientSum(TrainingInput.wrap(MODEL), spec, ReleaseSchedule.create(duration, 3));
 
-      assertThat(result.quotients()[0] * spec.getCalibration().quantizationStep() + remainders[0])
-          .isEqualTo(25 * spec.getCalibration().getGrid());
+      assertThat(RoundedUpdates.readValues(result.sum(), 3, spec.getCalibration().quantizationStep())[0])
+          .isEqualTo(25L * spec.getCalibration().getGrid());
     }
   }
 

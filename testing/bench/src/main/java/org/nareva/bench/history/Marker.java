@@ -2,6 +2,7 @@ package org.nareva.bench.history;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import org.nareva.tensors.FloatSource;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -45,12 +46,32 @@ public final class Marker {
 
   /** Overwrites the last values of {@code update}. */
   void plant(float[] update) {
-    if (update.length >= MIN_UPDATE_LENGTH) {
-      int count = LENGTH / Float.BYTES;
-      ByteBuffer.wrap(text.getBytes(ISO_8859_1))
-          .order(ByteOrder.LITTLE_ENDIAN)
-          .asFloatBuffer()
-          .get(update, update.length - count, count);
+    plantRange(update.length, 0, update, 0, update.length);
+  }
+
+  /** Returns a view of {@code update} with the last values of {@link #plant}. */
+  FloatSource plantIn(FloatSource update) {
+    return new FloatSource() {
+      @Override
+      public int getLength() {
+        return update.getLength();
+      }
+
+      @Override
+      public void read(int start, float[] target, int offset, int count) throws IOException {
+        update.read(start, target, offset, count);
+        plantRange(getLength(), start, target, offset, count);
+      }
+    };
+  }
+
+  private void plantRange(int length, int start, float[] target, int offset, int count) {
+    int first = length - LENGTH / Float.BYTES;
+    if (length >= MIN_UPDATE_LENGTH && start + count > first) {
+      var bytes = ByteBuffer.wrap(text.getBytes(ISO_8859_1)).order(ByteOrder.LITTLE_ENDIAN);
+      for (int index = Math.max(first, start); index < start + count; index++) {
+        target[offset + index - start] = bytes.getFloat((index - first) * Float.BYTES);
+      }
     }
   }
 

@@ -22,16 +22,20 @@ public final class SecretFingerprint {
   }
 
   public long compute(int[] values) {
-    var blockCoefficients = new SplittableRandom(blockSeed);
+    return compute(values, values.length, 0);
+  }
+
+  /** Returns the term of {@code values[0, count)} at index {@code start}, a block's first. */
+  public long compute(int[] values, int count, int start) {
     long sum = 0;
-    for (int offset = 0; offset < values.length; offset += BLOCK_LENGTH) {
-      sum += (blockCoefficients.nextLong() | 1) * computeBlock(values, offset);
+    for (int offset = 0; offset < count; offset += BLOCK_LENGTH) {
+      long coefficient = new SplittableRandom(blockSeed + start + offset).nextLong() | 1;
+      sum += coefficient * computeBlock(values, offset, Math.min(BLOCK_LENGTH, count - offset));
     }
     return sum;
   }
 
-  private long computeBlock(int[] values, int offset) {
-    int length = Math.min(BLOCK_LENGTH, values.length - offset);
+  private long computeBlock(int[] values, int offset, int length) {
     long sum = 0;
     for (int index = 0; index < length; index++) {
       sum += coefficients[index] * values[offset + index];

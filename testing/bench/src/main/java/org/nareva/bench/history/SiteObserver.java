@@ -1,5 +1,8 @@
 package org.nareva.bench.history;
 
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.nareva.site.training.StreamingTrainer;
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -58,6 +61,8 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   private final Recorder recorder;
   private final String site;
   private final LedgerReader ledger;
+  private final AtomicLong releaseFingerprint = new AtomicLong();
+  private volatile List<Integer> releasePrefix = List.of();
   private ByteString lastSpec = ByteString.EMPTY;
   private long grantedRound;
   private long grantedAtNanos;
@@ -86,6 +91,11 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
 
   /** Returns {@code trainer} with the {@link Marker} planted in each raw update. */
   public Trainer plantMarker(Trainer trainer) {
+    if (trainer instanceof StreamingTrainer streaming) {
+      return (StreamingTrainer)
+          (input, round, budget) ->
+              recorder.getMarker().plantIn(streaming.streamUpdate(input, round, budget));
+    }
     return new Trainer() {
       @Override
       public float[] computeUpdate(float[] model, long round) throws Exception {
@@ -122,10 +132,16 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   }
 
   private void recordEvent(SiteEvent event) throws IOException {
-    if (event instanceof SiteEvent.ReleaseDrawn(long round, int[] release)) {
-      long fingerprint = recorder.getFingerprint().compute(release);
-      var prefix = Arrays.stream(release).limit(SAMPLE_LENGTH).boxed().toList();
-      recorder.append(new ReleaseDrawn(site, round, fingerprint, prefix));
+    if (event instanceof SiteEvent.ValuesMasked(_, int start, int[] values, int count)) {
+      releaseFingerprint.addAndGet(recorder.getFingerprint().compute(values, count, start));
+      if (start == 0) {
+        releasePrefix = Arrays.stream(values).limit(SAMPLE_LENGTH).boxed().toList();
+      }
+    } else if (event instanceof SiteEvent.ReleaseDrawn(long round)) {
+      recorder.append(
+          new ReleaseDrawn(site, round, releaseFingerprint.getAndSet(0), releasePrefix));
+    } else if (event instanceof SiteEvent.RoundOpened) {
+      releaseFingerprint.set(0); // A failed build leaves a partial sum.
     } else if (event instanceof SiteEvent.TrainingFailed) {
       recorder.append(new TrainingFailed(site, event.round()));
     } else if (event instanceof SiteEvent.Recorded(long round, Signed header)) {

@@ -50,8 +50,7 @@ final class HostedRun implements AutoCloseable {
 
   private final HostRequest.Install plan;
   private final WorkDirectory directory;
-  private final int dimension;
-  private final boolean sitesRead;
+  private final Workload workload;
   private final List<Target> slowDiskTargets;
   private final EventQueue events;
   private final Network network;
@@ -64,9 +63,7 @@ final class HostedRun implements AutoCloseable {
   HostedRun(HostRequest.Install plan, WorkDirectory directory) throws IOException {
     this.plan = plan;
     this.directory = directory;
-    Workload workload = WorkloadParser.parse(plan.workload().getBytes(UTF_8));
-    dimension = workload.dimension();
-    sitesRead = workload.sitesRead();
+    workload = WorkloadParser.parse(plan.workload().getBytes(UTF_8));
     slowDiskTargets =
         workload.faults().stream()
             .filter(fault -> fault.action().delaysFsync())
@@ -226,10 +223,15 @@ final class HostedRun implements AutoCloseable {
     List<String> command =
         new ArrayList<>(
             JvmCommand.create(
-                process.role(), dimension, process.nodeIds().size(), NodeMain.class, arguments));
+                process.role(), workload.dimension(), process.nodeIds().size(), NodeMain.class, arguments));
     if (process.role() == Role.SITE) {
       command.addAll(command.indexOf("-cp"), SITE_COMPILER_OPTIONS);
-      if (sitesRead) {
+      if (workload.hasStreamingTrainer()) {
+        long heapSize =
+            JvmCommand.computeStreamingHeapSize(workload.unit(), process.nodeIds().size());
+        command.add(command.indexOf("-cp"), "-Xmx" + heapSize); // The last limit applies.
+      }
+      if (workload.sitesRead()) {
         command.add(command.indexOf("-cp"), READER_COMPILER_OPTION);
       }
     }

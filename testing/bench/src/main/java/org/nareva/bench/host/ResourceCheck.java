@@ -14,7 +14,6 @@ import org.nareva.bench.workload.InvalidWorkloadException;
 import org.nareva.bench.workload.SiteIndex;
 import org.nareva.bench.workload.Workload;
 import org.nareva.config.Role;
-import org.nareva.site.SiteProcess;
 
 /** Refuses the part of a workload that this machine cannot hold, before any process starts. */
 final class ResourceCheck {
@@ -31,7 +30,7 @@ final class ResourceCheck {
       throws IOException {
     double memoryBytes =
         plans.stream()
-            .mapToDouble(plan -> JVM_BYTES + estimateVectorBytes(plan, workload.dimension()))
+            .mapToDouble(plan -> JVM_BYTES + estimateVectorBytes(plan, workload))
             .sum();
     // The MXBean knows a container's limit, and /proc/meminfo what other processes leave.
     long availableMemoryBytes =
@@ -47,21 +46,17 @@ final class ResourceCheck {
   }
 
   /** Returns the bytes of live vectors at the process's peak. */
-  private static long estimateVectorBytes(ProcessPlan plan, int dimension) {
+  private static long estimateVectorBytes(ProcessPlan plan, Workload workload) {
     int computingCount =
         Math.min(plan.nodeIds().size(), Runtime.getRuntime().availableProcessors());
     long vectorCount =
         switch (plan.role()) {
-          case SITE -> 4L * computingCount;
+          case SITE -> workload.hasStreamingTrainer() ? 0 : 3L * computingCount;
           case REGION -> 3;
           case NATIONAL -> 10;
           case KEY_HOLDER, OPERATOR -> 0;
         };
-    long secretsSize =
-        plan.role() == Role.SITE
-            ? SiteProcess.computeSecretsSize(plan.nodeIds().size(), dimension)
-            : 0;
-    return vectorCount * Integer.BYTES * dimension + secretsSize;
+    return vectorCount * Integer.BYTES * workload.dimension();
   }
 
   private static double estimateDiskBytesPerValue(ProcessPlan plan, Workload workload) {

@@ -54,7 +54,10 @@ final class SiteHost {
             (kind, round) -> runner.report(createEvent(site, kind, round)));
     Trainer trainer =
         switch (workload.trainer()) {
-          case RANDOM -> new RandomTrainer(plan, site);
+          case RANDOM ->
+              workload.hasStreamingTrainer()
+                  ? new RandomTrainer(plan, site).toStreamingTrainer()
+                  : new RandomTrainer(plan, site);
           case READMISSION -> SiteNode.createTrainer(config);
         };
     Consumer<SiteEvent> listener =

@@ -87,6 +87,11 @@ public record Workload(
     return sites;
   }
 
+  /** Returns whether sites hold neither the model nor the update on their heaps. */
+  public boolean hasStreamingTrainer() {
+    return model == ModelKind.DENSE && trainer == TrainerKind.RANDOM;
+  }
+
   public int getSiteCount() {
     return regions.stream().mapToInt(Integer::intValue).sum();
   }

@@ -160,7 +160,8 @@ final class MockSite implements AutoCloseable {
               round.packMasked(release, "key/region-0-site-1/1", MockRound.SITE_PACKING);
           default -> round.packMasked(release, "key/" + label, MockRound.SITE_PACKING);
         };
-    observer.accept(new SiteEvent.ReleaseDrawn(round.number(), release));
+    observer.accept(new SiteEvent.ValuesMasked(round.number(), 0, release, release.length));
+    observer.accept(new SiteEvent.ReleaseDrawn(round.number()));
     if (scenario != Scenario.PAYMENT_WITHOUT_GRANT) {
       call(
           AggregatorGrpc.getRequestGrantMethod(),
