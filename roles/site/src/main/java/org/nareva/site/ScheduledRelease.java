@@ -18,7 +18,6 @@ import org.nareva.protocol.v1.Signed;
 import org.nareva.site.ledger.TrainingOutcome;
 import org.nareva.site.release.ReleaseBuilder;
 import org.nareva.site.release.ReleaseSchedule;
-import org.nareva.site.release.ReleaseSecrets;
 import org.nareva.site.release.Workspace;
 import org.nareva.site.storage.PlatformTask;
 import org.nareva.site.training.TrainerSetupException;
