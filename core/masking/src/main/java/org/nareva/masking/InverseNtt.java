@@ -2,6 +2,7 @@ package org.nareva.masking;
 
 import static org.nareva.masking.Lanes.DOUBLES;
 
+import static org.nareva.masking.Lanes.ROUNDING_BIAS;
 import jdk.incubator.vector.DoubleVector;
 
 /**
@@ -17,9 +18,6 @@ final class InverseNtt {
 
   /** The values of two adjacent entries. */
   private static final int PAIR_LENGTH = 2 * LANE_COUNT;
-
-  /** Adding this to a magnitude below 2^51 rounds it to an integer. */
-  private static final double ROUNDING_BIAS = 0x1.8p52;
 
   /** The values of a tile, 32 KiB, fit the L1 cache. */
   private static final int TILE_LENGTH = GROUP_LENGTH / 4;
@@ -88,12 +86,12 @@ final class InverseNtt {
   }
 
   /**
-   * Multiplies entry {@code i} of each lane by {@code factors[i]}, and replaces the entries by
-   * unreduced coefficients. Entries may be any 32-bit integers.
+   * Multiplies entry {@code i} of each lane by {@code factors[i]}, and stores the unreduced
+   * coefficients in {@code data}. {@code entries} may be any integers.
    */
-  void transformProduct(double[] data, double[] factors) {
+  void transformProduct(int[] entries, double[] factors, double[] data) {
     for (int start = 0; start < GROUP_LENGTH; start += TILE_LENGTH) {
-      applyFirstLevel(data, start, factors);
+      applyFirstLevel(entries, data, start, factors);
       for (int distance = 2 * LANE_COUNT; distance < TILE_LENGTH; distance *= 4) {
         applyTwoLevels(data, distance, start / 4);
       }
@@ -106,7 +104,7 @@ final class InverseNtt {
   /**
    * Multiplies a tile by the factors, and applies the Gentleman-Sande level of adjacent entries.
    */
-  private void applyFirstLevel(double[] data, int start, double[] factors) {
+  private void applyFirstLevel(int[] entries, double[] data, int start, double[] factors) {
     double q = this.q;
     double reciprocal = this.reciprocal;
     boolean exact = hasExactProducts;
@@ -117,9 +115,9 @@ final class InverseNtt {
       double twiddle = twiddles[Ring.DEGREE / 2 + pair];
       for (int lane = 0; lane < LANE_COUNT; lane += DOUBLES.length()) {
         int index = pair * PAIR_LENGTH + lane;
-        DoubleVector x = multiplyModulo(load(data, index), xFactor, q, reciprocal, exact);
+        DoubleVector x = multiplyModulo(Lanes.loadAsDoubles(entries, index), xFactor, q, reciprocal, exact);
         DoubleVector y =
-            multiplyModulo(load(data, index + LANE_COUNT), yFactor, q, reciprocal, exact);
+            multiplyModulo(Lanes.loadAsDoubles(entries, index + LANE_COUNT), yFactor, q, reciprocal, exact);
         x.add(y).intoArray(data, index);
         multiplyModulo(x.sub(y), twiddle, q, reciprocal, exact).intoArray(data, index + LANE_COUNT);
       }

@@ -20,7 +20,7 @@ import javax.crypto.spec.SecretKeySpec;
  */
 public final class Keystream implements RandomGenerator {
   /** Small refills make the JIT reach its AES-CTR intrinsic sooner: journal/masking-scheme.md. */
-  private static final int WORD_COUNT = 256;
+  private static final int WORD_COUNT = 512;
 
   private static final int WORDS_PER_COUNTER = 4;
   private static final byte[] ZEROS = new byte[WORD_COUNT * Integer.BYTES];
@@ -96,7 +96,7 @@ public final class Keystream implements RandomGenerator {
     for (int index = offset; index < end; ) {
       ensureWordAvailable();
       int length = Math.min(end - index, WORD_COUNT - position);
-      words.get(position, target, index, length);
+      Vectors.copyWords(bytes, position, target, index, length);
       position += length;
       index += length;
     }

@@ -1,5 +1,8 @@
 package org.nareva.masking;
 
+import jdk.incubator.vector.DoubleVector;
+import static org.nareva.masking.Lanes.DOUBLES;
+import static org.nareva.masking.Lanes.ROUNDING_BIAS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -143,8 +146,8 @@ public final class Mask {
     private final double[] group = new double[GROUP_LENGTH];
     private final double[] factors;
 
-    /** Added to a negative result: q for residues, 0 for centered values. */
-    private final int negativeOffset;
+    /** The middle of the results' range: (q - 1) / 2 for residues, 0 for centered values. */
+    private final double center;
 
     private int remainingCount;
 
@@ -157,7 +160,7 @@ public final class Mask {
       publicStream = createPublicStream(segment);
       remainingCount = segment.length();
       factors = ntt.createFactors(key, sign);
-      negativeOffset = sign > 0 ? modulus.getValue() : 0;
+      center = sign > 0 ? (double) (modulus.getValue() >> 1) : 0;
     }
 
     /**
@@ -175,19 +178,10 @@ public final class Mask {
       remainingCount -= count;
       for (int start = 0; start < count; start += GROUP_LENGTH) {
         publicStream.fillUniformWords(modulus, words);
-        for (int first = 0; first < GROUP_LENGTH; first += Ring.DEGREE) {
-          convertBlock(words, group, first);
-        }
-        ntt.transformProduct(group, factors);
+        ntt.transformProduct(words, factors, group);
         for (int first = 0; first < Math.min(GROUP_LENGTH, count - start); first += Ring.DEGREE) {
           addBlock(values, offset + start + first, first);
         }
-      }
-    }
-
-    private static void convertBlock(int[] words, double[] group, int first) {
-      for (int i = first; i < first + Ring.DEGREE; i++) {
-        group[i] = words[i];
       }
     }
 
@@ -198,11 +192,14 @@ public final class Mask {
       double[] group = this.group;
       double q = modulus.getValue();
       double reciprocal = 1 / q;
-      int negativeOffset = this.negativeOffset;
-      for (int i = 0; i < Ring.DEGREE; i++) {
-        double sum = values[offset + i] + group[first + i];
-        int centered = (int) (sum - q * Math.rint(sum * reciprocal));
-        values[offset + i] = centered + ((centered >> 31) & negativeOffset);
+      double center = this.center;
+      for (int i = 0; i < Ring.DEGREE; i += DOUBLES.length()) {
+        DoubleVector sum =
+            Lanes.loadAsDoubles(values, offset + i)
+                .add(DoubleVector.fromArray(DOUBLES, group, first + i));
+        DoubleVector quotient = sum.sub(center).fma(reciprocal, ROUNDING_BIAS).sub(ROUNDING_BIAS);
+        DoubleVector result = quotient.fma(DoubleVector.broadcast(DOUBLES, -q), sum);
+        Lanes.storeBiased(result.add(ROUNDING_BIAS), values, offset + i);
       }
     }
   }

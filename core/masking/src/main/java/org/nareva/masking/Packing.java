@@ -49,27 +49,31 @@ public final class Packing {
   }
 
   /**
-   * Replaces {@code residues[0, count)} by what packing and unpacking them yields, and adds each
-   * signed rounding error to {@code errorSums}, from {@code errorOffset}. Throws
-   * IllegalStateException if an error exceeds {@link ModulusSwitch#getMaxError}.
+   * Packs {@code residues[0, count)}, replaces them by what unpacking yields, and adds each signed
+   * rounding error to {@code errorSums}. Throws IllegalStateException if an error exceeds {@link
+   * ModulusSwitch#getMaxError}.
    */
-  public void roundResidues(int[] residues, int count, int[] errorSums, int errorOffset) {
-    Objects.checkFromIndexSize(0, count, residues.length);
-    Objects.checkFromIndexSize(errorOffset, count, errorSums.length);
-    Ring.countBlocks(count);
+  public void roundAndPack(int[] residues, int count, int[] errorSums, ByteBuffer out) {
     if (modulusSwitch == null) {
+      pack(residues, 0, count, out);
       return;
     }
+    int size = Math.toIntExact(getPackedSize(count));
     int maxError = modulusSwitch.getMaxError();
+    IntBuffer view = createWordView(out);
+    int[] words = new int[wordsPerBlock];
     int[] original = new int[Ring.DEGREE];
     for (int start = 0; start < count; start += Ring.DEGREE) {
       System.arraycopy(residues, start, original, 0, Ring.DEGREE);
       modulusSwitch.switchBlock(residues, start);
+      packBlock(residues, start, words);
+      view.put(words);
       modulusSwitch.liftBlock(residues, start);
-      if (addErrors(original, residues, start, errorSums, errorOffset + start) > maxError) {
+      if (addErrors(original, residues, start, errorSums, start) > maxError) {
         throw new IllegalStateException("a rounding error exceeds maxError " + maxError);
       }
     }
+    out.position(out.position() + size);
   }
 
   /** Writes {@code count} values. Throws IllegalArgumentException if one is not a residue. */

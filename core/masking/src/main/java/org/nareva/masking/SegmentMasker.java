@@ -45,10 +45,9 @@ public final class SegmentMasker {
     System.arraycopy(release, 0, masked, 0, count);
     Arrays.fill(masked, count, masked.length, 0);
     cursor.transformNext(masked, 0, masked.length);
-    packing.roundResidues(masked, count, release, 0);
+    packing.roundAndPack(masked, count, release, output);
     fingerprint.accumulate(fingerprintSum, masked, count, position / Ring.DEGREE);
     maskSum += Vectors.computeSum(masked, 0, masked.length) - Vectors.computeSum(release, 0, count);
-    packing.pack(masked, 0, count, output);
     position += count;
   }
 

@@ -6,6 +6,11 @@ import static jdk.incubator.vector.VectorOperators.GT;
 import static org.nareva.masking.Lanes.FLOATS;
 import static org.nareva.masking.Lanes.INTS;
 
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
+import java.nio.ByteOrder;
+import jdk.incubator.vector.ByteVector;
+import static org.nareva.masking.Lanes.BYTES;
 import java.util.Objects;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
@@ -14,6 +19,9 @@ import jdk.incubator.vector.IntVector;
  * SIMD scans, and in-place arithmetic on residues. Ranges within one array must not partly overlap.
  */
 public final class Vectors {
+  private static final VarHandle WORD_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
   private Vectors() {}
 
   /** Adds {@code count} residues of {@code source} to those of {@code target}. */
@@ -81,6 +89,19 @@ public final class Vectors {
       }
     }
     return true;
+  }
+
+  /** Copies {@code count} little-endian words. A buffer's bulk copy is a native call. */
+  static void copyWords(byte[] source, int wordIndex, int[] target, int offset, int count) {
+    int i = 0;
+    for (; i <= count - INTS.length(); i += INTS.length()) {
+      ByteVector.fromArray(BYTES, source, (wordIndex + i) * Integer.BYTES)
+          .reinterpretAsInts()
+          .intoArray(target, offset + i);
+    }
+    for (; i < count; i++) {
+      target[offset + i] = (int) WORD_VIEW.get(source, (wordIndex + i) * Integer.BYTES);
+    }
   }
 
   private static long sumSquares(int[] values, int start, int end) {

@@ -160,10 +160,10 @@ class MaskTest {
     int[] evaluations = new int[DEGREE];
     Arrays.setAll(evaluations, i -> i < DEGREE / 2 ? Integer.MAX_VALUE : Integer.MIN_VALUE);
     double[] data = new double[Mask.GROUP_LENGTH];
-    Arrays.setAll(data, i -> evaluations[i / 8]);
+    int[] entries = IntStream.range(0, data.length).map(i -> evaluations[i / 8]).toArray();
     double[] factors = new double[DEGREE];
     Arrays.fill(factors, q - 1);
-    new InverseNtt(modulus).transformProduct(data, factors);
+    new InverseNtt(modulus).transformProduct(entries, factors, data);
     int[] expected = interpolateCoefficients(evaluations, q);
     for (int i = 0; i < data.length; i++) {
       assertThat(modulus.reduce((long) data[i]))

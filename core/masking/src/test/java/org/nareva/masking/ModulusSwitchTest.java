@@ -88,7 +88,7 @@ class ModulusSwitchTest {
 
     int[] rounded = residues.clone();
     int[] errors = new int[count];
-    packing.roundResidues(rounded, count, errors, 0);
+    packing.roundAndPack(rounded, count, errors, ByteBuffer.allocate(Integer.BYTES * count));
 
     assertThat(Arrays.mismatch(rounded, expected)).isEqualTo(-1);
     assertThat(Arrays.mismatch(errors, expectedErrors)).isEqualTo(-1);

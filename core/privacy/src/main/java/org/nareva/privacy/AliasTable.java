@@ -1,5 +1,8 @@
 package org.nareva.privacy;
 
+import jdk.incubator.vector.IntVector;
+import static org.nareva.masking.Lanes.INTS;
+import static jdk.incubator.vector.VectorOperators.LSHR;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -48,29 +51,32 @@ final class AliasTable {
   int sampleOutcome(int word, RandomGenerator random) {
     int column = word & (SIZE - 1);
     int entry = entries[column];
-    if (computeTieMask(word, entry) != 0) {
-      return isBelowSuffix(column, random) ? column : entry & (SIZE - 1);
-    }
-    return selectOutcome(word, entry);
+    int prefix = word >>> INDEX_BITS;
+    int thresholdPrefix = entry >>> INDEX_BITS;
+    boolean isBelowThreshold =
+        prefix == thresholdPrefix ? isBelowSuffix(column, random) : prefix < thresholdPrefix;
+    return isBelowThreshold ? column : entry & (SIZE - 1);
   }
 
-  /** Stores the table entry of each of {@code words} at the same index of {@code target}. */
-  void lookUpEntries(int[] words, int[] target) {
+  /**
+   * Stores the outcome of each of {@code words}, a multiple of 16, at the same index of {@code
+   * outcomes}. For a tie it stores a negative number.
+   */
+  void fillOutcomes(int[] words, int[] outcomes) {
+    for (int i = 0; i < words.length; i += INTS.length()) {
+      IntVector.fromArray(INTS, words, i).and(SIZE - 1).intoArray(outcomes, i);
+    }
     int[] entries = this.entries;
-    for (int i = 0; i < words.length; i++) {
-      target[i] = entries[words[i] & (entries.length - 1)];
+    for (int i = 0; i < words.length; i += INTS.length()) {
+      IntVector word = IntVector.fromArray(INTS, words, i);
+      IntVector entry = IntVector.fromArray(INTS, entries, 0, outcomes, i);
+      IntVector difference = word.lanewise(LSHR, INDEX_BITS).sub(entry.lanewise(LSHR, INDEX_BITS));
+      entry
+          .blend(word, difference.lt(0))
+          .and(SIZE - 1)
+          .blend(-1, difference.eq(0))
+          .intoArray(outcomes, i);
     }
-  }
-
-  /** Returns -1 if {@code word} does not decide the outcome, and otherwise 0. Branch-free. */
-  static int computeTieMask(int word, int entry) {
-    return (((word ^ entry) >>> INDEX_BITS) - 1) >> 31;
-  }
-
-  /** Returns the column below the threshold, and otherwise its alias. Branch-free. */
-  static int selectOutcome(int word, int entry) {
-    int difference = (word >>> INDEX_BITS) - (entry >>> INDEX_BITS);
-    return (entry ^ ((entry ^ word) & (difference >> 31))) & (SIZE - 1);
   }
 
   private boolean isBelowSuffix(int column, RandomGenerator random) {

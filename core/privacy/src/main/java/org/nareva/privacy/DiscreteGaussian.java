@@ -1,5 +1,11 @@
 package org.nareva.privacy;
 
+import jdk.incubator.vector.IntVector;
+import static org.nareva.masking.Lanes.INTS;
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.XOR;
+import static jdk.incubator.vector.VectorOperators.ASHR;
 import java.math.BigInteger;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +70,7 @@ final class DiscreteGaussian {
 
   /**
    * Overwrites each of {@code samples} with an independent sample. The other two arrays have the
-   * same length, and are scratch space.
+   * same length, a multiple of 16, and are scratch space.
    */
   void fillSamples(int[] samples, int[] bucketWords, int[] offsetWords, Keystream random) {
     random.fillInts(bucketWords, 0, samples.length);
@@ -75,27 +81,27 @@ final class DiscreteGaussian {
 
   /**
    * The fast path of {@link #decideProposal}: stores its result where that is an acceptance which
-   * needs no more random bits, with a margin, and {@link #NO_SAMPLE} elsewhere. C2 vectorizes it.
+   * needs no more random bits, with a margin, and {@link #NO_SAMPLE} elsewhere.
    */
   void screenProposals(int[] bucketWords, int[] offsetWords, int[] samples) {
-    buckets.lookUpEntries(bucketWords, samples);
+    buckets.fillOutcomes(bucketWords, samples);
     int offsetBits = this.offsetBits;
     int offsetMask = (1 << offsetBits) - 1;
     int slope = this.slope;
-    for (int i = 0; i < samples.length; i++) {
-      int entry = samples[i];
-      samples[i] =
-          AliasTable.selectOutcome(bucketWords[i], entry)
-              | (AliasTable.computeTieMask(bucketWords[i], entry) << 31);
-    }
-    for (int i = 0; i < samples.length; i++) {
-      int bucket = samples[i];
-      int word = offsetWords[i];
-      int magnitude = (bucket << offsetBits) + (word & offsetMask);
-      int signMask = word >> 31;
-      int margin = (getTrialPrefix(word) << SLOPE_BITS) - (bucket + 1) * slope;
-      int undecidedMask = (bucket | margin | (magnitude + signMask)) >> 31;
-      samples[i] = (((magnitude ^ signMask) - signMask) | undecidedMask) ^ (undecidedMask << 31);
+    for (int i = 0; i < samples.length; i += INTS.length()) {
+      IntVector bucket = IntVector.fromArray(INTS, samples, i);
+      IntVector word = IntVector.fromArray(INTS, offsetWords, i);
+      IntVector magnitude = bucket.lanewise(LSHL, offsetBits).add(word.and(offsetMask));
+      IntVector signMask = word.lanewise(ASHR, 31);
+      IntVector margin =
+          word.lanewise(LSHR, TRIAL_SHIFT - SLOPE_BITS)
+              .and(((1 << TRIAL_BITS) - 1) << SLOPE_BITS)
+              .sub(bucket.add(1).mul(slope));
+      magnitude
+          .lanewise(XOR, signMask)
+          .sub(signMask)
+          .blend(NO_SAMPLE, bucket.or(margin).or(magnitude.add(signMask)).lt(0))
+          .intoArray(samples, i);
     }
   }
 

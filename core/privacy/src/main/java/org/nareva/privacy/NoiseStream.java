@@ -1,12 +1,16 @@
 package org.nareva.privacy;
 
+import jdk.incubator.vector.DoubleVector;
+import org.nareva.masking.Lanes;
+import static org.nareva.masking.Lanes.DOUBLES;
+import static org.nareva.masking.Lanes.loadAsDoubles;
 import org.nareva.masking.Keystream;
 import org.nareva.masking.Ring;
 
 /** Discrete Gaussian noise for consecutive blocks of a release. Not thread-safe. */
 public final class NoiseStream {
   private final DiscreteGaussian sampler;
-  private final Quantizer quantizer;
+  private final double reciprocalStep;
   private final Keystream random;
   private final int[] bucketWords = new int[Ring.DEGREE];
   private final int[] offsetWords = new int[Ring.DEGREE];
@@ -15,27 +19,29 @@ public final class NoiseStream {
   /** {@code random} is secret. */
   public NoiseStream(Calibration calibration, Keystream random) {
     sampler = DiscreteGaussian.of(calibration.sigma());
-    quantizer = new Quantizer(calibration.quantizationStep());
+    reciprocalStep = 1.0 / calibration.quantizationStep();
     this.random = random;
   }
 
   /**
-   * Adds new noise to {@code rounded[0, count)} and quantizes the sums, in place. No branch or
+   * Adds new noise to the whole blocks {@code rounded[0, count)} and quantizes the sums, in place. No branch or
    * address depends on their values.
    */
   public void addTo(int[] rounded, int count) {
     for (int start = 0; start < count; start += Ring.DEGREE) {
-      int length = Math.min(Ring.DEGREE, count - start);
       sampler.fillSamples(samples, bucketWords, offsetWords, random);
-      addRange(rounded, start, samples, length);
-      quantizer.quantizeRange(samples, 0, length);
-      System.arraycopy(samples, 0, rounded, start, length);
+      addAndQuantizeBlock(rounded, start, samples, reciprocalStep);
     }
   }
 
-  private static void addRange(int[] source, int offset, int[] target, int count) {
-    for (int i = 0; i < count; i++) {
-      target[i] += source[offset + i];
+  /**
+   * Applies the {@link Quantizer}, exactly: the product is within {@code 2^-20 / step} of the
+   * quotient, which is at least {@code 0.5 / step} from a tie.
+   */
+  static void addAndQuantizeBlock(int[] values, int offset, int[] samples, double reciprocalStep) {
+    for (int i = 0; i < Ring.DEGREE; i += DOUBLES.length()) {
+      DoubleVector sum = loadAsDoubles(values, offset + i).add(loadAsDoubles(samples, i));
+      Lanes.storeBiased(sum.fma(reciprocalStep, Lanes.ROUNDING_BIAS), values, offset + i);
     }
   }
 }

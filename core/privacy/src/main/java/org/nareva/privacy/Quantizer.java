@@ -16,16 +16,4 @@ record Quantizer(int step) {
   double computeStandardDeviation(int sigma) {
     return Math.sqrt((double) sigma * sigma + ((double) step * step - 1) / 12) / step;
   }
-
-  /**
-   * Quantizes {@code values[start, end)} in place. The result is exact: the product is within
-   * {@code 2^-20 / step} of the quotient, which is at least {@code 0.5 / step} from a tie. Unlike
-   * an integer division, C2 vectorizes it.
-   */
-  void quantizeRange(int[] values, int start, int end) {
-    double reciprocal = 1.0 / step;
-    for (int i = start; i < end; i++) {
-      values[i] = (int) Math.rint(values[i] * reciprocal);
-    }
-  }
 }

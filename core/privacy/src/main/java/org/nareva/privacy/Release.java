@@ -70,7 +70,7 @@ public final class Release {
     }
     Arrays.fill(rounded, dimension, paddedLength, 0);
     do {
-      roundRandomly(update, dimension, scale, rounded, random);
+      RandomRounding.roundValues(update, dimension, scale, rounded, random);
     } while (!isWithinBound(dimension, Vectors.computeSquaredNorm(rounded, dimension)));
   }
 
@@ -119,26 +119,6 @@ public final class Release {
     for (int i = 0; i < count; i++) {
       double value = update[start + i];
       sums[i] += value * value;
-    }
-  }
-
-  /**
-   * Stores {@code update[0, count)} times {@code scale}, rounded at random without bias. No branch or
-   * address depends on a finite value.
-   */
-  public static void roundRandomly(
-      float[] update, int count, double scale, int[] rounded, Keystream random) {
-    for (int start = 0; start < count; start += CHUNK_LENGTH) {
-      int end = Math.min(start + CHUNK_LENGTH, count);
-      random.fillInts(rounded, start, end - start);
-      roundChunk(update, scale, rounded, start, end);
-    }
-  }
-
-  /** Replaces each random word by its value, rounded with that word as dither in (-1/2, 1/2). */
-  private static void roundChunk(float[] update, double scale, int[] words, int start, int end) {
-    for (int i = start; i < end; i++) {
-      words[i] = (int) Math.rint(update[i] * scale + (words[i] | 1) * 0x1p-32);
     }
   }
 }

@@ -129,9 +129,9 @@ class DiscreteGaussianTest {
   }
 
   private int[] sampleValues(int sigma, int count) {
-    int[] values = new int[count];
+    int[] values = new int[Math.ceilDiv(count, 16) * 16];
     DiscreteGaussian.of(sigma).fillSamples(values, new int[values.length], new int[values.length], random);
-    return values;
+    return Arrays.copyOf(values, count);
   }
 
   private static double computeChiSquare(int[] samples, int sigma) {

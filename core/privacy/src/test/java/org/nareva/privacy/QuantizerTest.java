@@ -3,6 +3,7 @@ package org.nareva.privacy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import org.nareva.masking.Ring;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
@@ -28,7 +29,7 @@ class QuantizerTest {
     int[] values = {value, belowTie, belowTie + 1, -belowTie, -belowTie - 1};
     int[] expected = Arrays.stream(values).map(each -> divideToNearest(each, step)).toArray();
 
-    new Quantizer(step).quantizeRange(values, 0, values.length);
+    quantizeValues(values, step);
     assertThat(values).isEqualTo(expected);
   }
 
@@ -141,7 +142,7 @@ class QuantizerTest {
 
     Distribution quantizeValues(int step) {
       int[] values = IntStream.rangeClosed(min, max).toArray();
-      new Quantizer(step).quantizeRange(values, 0, values.length);
+      quantizeValues(values, step);
       var result = new Distribution(values[0], values[values.length - 1]);
       for (int i = 0; i < values.length; i++) {
         result.masses[values[i] - result.min] += masses[i];
@@ -165,5 +166,14 @@ class QuantizerTest {
     private double getMass(int value) {
       return value < min || value > max ? 0 : masses[value - min];
     }
+  }
+
+  private static void quantizeValues(int[] values, int step) {
+    int[] padded = Arrays.copyOf(values, Ring.getPaddedLength(values.length));
+    int[] noise = new int[Ring.DEGREE];
+    for (int start = 0; start < padded.length; start += Ring.DEGREE) {
+      NoiseStream.addAndQuantizeBlock(padded, start, noise, 1.0 / step);
+    }
+    System.arraycopy(padded, 0, values, 0, values.length);
   }
 }

@@ -1,5 +1,6 @@
 package org.nareva.simulation;
 
+import java.nio.ByteBuffer;
 import com.google.common.base.Preconditions;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -202,7 +203,7 @@ final class SimulatedSite {
     int[] key = scheduler.mutation == Mutation.SKIP_MASK ? new int[Ring.DEGREE] : sharedKey.key();
     int[] masked = release.clone();
     mask.apply(masked, key);
-    spec.createPacking(PayloadKind.SITE).roundResidues(masked, masked.length, release, 0);
+    spec.createPacking(PayloadKind.SITE).roundAndPack(masked, masked.length, release, ByteBuffer.allocate(Integer.BYTES * masked.length));
     List<ByteString> shares = sharedKey.sealedShares();
     Payload payload =
         Payload.create(

@@ -1,5 +1,6 @@
 package org.nareva.cli.federation;
 
+import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -109,7 +110,7 @@ final class ScriptedSite implements AutoCloseable {
     String id = config.getSelf().id();
     SiteShares.Builder shares = SiteShares.newBuilder().setSiteId(id);
     int length = draft.values.length;
-    spec.createPacking(PayloadKind.SITE).roundResidues(draft.values, length, new int[length], 0);
+    spec.createPacking(PayloadKind.SITE).roundAndPack(draft.values, length, new int[length], ByteBuffer.allocate(Integer.BYTES * length));
     try (OutputStream output = Files.newOutputStream(payloadFile)) {
       PayloadFormat.write(
           output,

@@ -1,5 +1,6 @@
 package org.nareva.site.release;
 
+import org.nareva.privacy.RandomRounding;
 import java.io.IOException;
 import java.util.Arrays;
 import org.nareva.masking.Keystream;
@@ -58,6 +59,7 @@ public final class Clipping {
           RoundedUpdate.Reader reader = zeros.openSegment(segment);
           return (start, count, values, quotients) -> {
             reader.readGroup(start, count, values, quotients);
+            Arrays.fill(values, 0); // An overrunning trainer may write NaN to the model.
             if (start <= dimension && dimension < start + count) {
               values[dimension - start] = grid;
             }
@@ -114,7 +116,7 @@ public final class Clipping {
       float[] values = new float[Mask.GROUP_LENGTH];
       return (start, count, rounded, _) -> {
         readPadded(update, start, count, values);
-        Release.roundRandomly(values, count, scale, rounded, dither);
+        RandomRounding.roundValues(values, count, scale, rounded, dither);
       };
     };
   }

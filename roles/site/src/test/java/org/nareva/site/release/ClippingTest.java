@@ -65,7 +65,7 @@ class ClippingTest {
   void failureUsesACoordinateOfItsOwnWithinTheSensitivityBound(int dimension) throws IOException {
     Calibration calibration = Calibration.compute(dimension, 48, 32, ALLOWANCE);
     float[] model = createUpdate(dimension);
-    model[0] = Float.POSITIVE_INFINITY; // An overrunning trainer may still write to the array.
+    model[0] = Float.intBitsToFloat(-1); // An overrunning trainer may still write to the array.
 
     long[] rounded =
         readValues(Clipping.encodeFailure(FloatSource.wrap(model), calibration), dimension);

@@ -66,7 +66,7 @@ record MockRound(long number, Scenario scenario, int quantizationStep) {
     int[] values = release.clone();
     var mask = new Mask(MODULUS, getSpecHash().toByteArray());
     mask.apply(values, mask.sampleKey(Keystream.fromSeed(new byte[32], keyLabel)));
-    packing.roundResidues(values, values.length, release, 0);
+    packing.roundAndPack(values, values.length, release, ByteBuffer.allocate(Integer.BYTES * values.length));
     return pack(values, packing);
   }
 
