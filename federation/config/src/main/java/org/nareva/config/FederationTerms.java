@@ -9,8 +9,8 @@ import org.nareva.model.patient.RoundLayout;
 import org.nareva.privacy.Budget;
 import org.nareva.records.EvaluationSettings;
 import org.nareva.records.RecordSchema;
-import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.InvalidTensorFileException;
+import org.nareva.tensors.TensorInfo;
 
 /** What a roster takes from a federation file besides its members. */
 record FederationTerms(String name, Settings settings, @Nullable InitialModel initialModel) {
@@ -41,7 +41,7 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
     Optimizer optimizer = previous == null ? defaultOptimizer : previous.optimizer();
     Model model = root.readTable("model", table -> readModel(table, siteCount, privacy, optimizer));
     String name = root.get("name").asString();
-    FloatTensors initial =
+    TensorInfo initial =
         previous == null && model.initial() != null ? model.initial().tensors() : null;
     try {
       RecordSchema records =
@@ -84,7 +84,7 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
     }
   }
 
-  private static @Nullable RecordSchema findRecords(@Nullable FloatTensors model)
+  private static @Nullable RecordSchema findRecords(@Nullable TensorInfo model)
       throws InvalidTensorFileException {
     return model == null
         ? null
@@ -125,7 +125,7 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
     InitialModel initial =
         table.find("initial").map(value -> InitialModel.read(value.asPath())).orElse(null);
     int defaultDimension =
-        initial == null ? ModelFile.DEFAULT_DIMENSION : initial.tensors().values().length;
+        initial == null ? ModelFile.DEFAULT_DIMENSION : initial.tensors().layout().getValueCount();
     int dimension = table.get("dimension", TomlValue::asInt, defaultDimension);
     ConfigException.require(
         initial == null || dimension == defaultDimension,

@@ -25,7 +25,7 @@ import org.nareva.protocol.v1.ManifestRegion;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Spec;
 import org.nareva.protocol.v1.Version;
-import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorFile;
 
 /**
  * What a national replica checks before it signs a committed record. It trusts the state machine's
@@ -170,7 +170,7 @@ public final class RecordValidator {
   private boolean matchesRiskCalibration(Version copy, Version original) throws IOException {
     if (copy.getOrigin() == Version.Origin.REPUBLISHED && original.getRiskCalibration().isEmpty()) {
       return VersionModels.matchesRiskCalibration(
-          copy, Safetensors.readFloats(files.getFile(copy.getWeights())));
+          copy, TensorFile.readInfo(files.getFile(copy.getWeights())));
     }
     return copy.getRiskCalibration().equals(original.getRiskCalibration());
   }

@@ -39,9 +39,13 @@ record RoundInputs(Roster roster, RoundManifest manifest, IntSource aggregate) {
         roster, manifest, PackedAggregate.open(aggregateFile, manifest.getSpec()));
   }
 
+  ServerStep createStep() {
+    return ServerStep.create(roster, manifest.getSpec(), aggregate, manifest.getHeaders());
+  }
+
   /** Overwrites the values of {@code previousState}. */
   Checkpoint applyStep(FloatTensors previousState) throws IOException {
-    return ServerStep.create(roster, manifest.getSpec(), aggregate.toArray(), manifest.getHeaders())
+    return createStep()
         .apply(previousState)
         .withDescription(ModelDescriptions.create(roster, Privacy.NOISED));
   }
