@@ -247,7 +247,7 @@ public final class JvmCommand {
       case SITE ->
           (160 + 2L * nodeCount) * MIB
               + countBusyNodes(nodeCount) * 13L * vectorSize;
-      case REGION -> nodeCount * (104 * MIB + vectorSize);
+      case REGION -> nodeCount * 104L * MIB;
       case NATIONAL, OPERATOR -> nodeCount * (512 * MIB + 16 * vectorSize);
       case KEY_HOLDER -> nodeCount * 512L * MIB;
     };

@@ -2,16 +2,17 @@ package org.nareva.aggregator;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.reflect.Field;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.signing.SummarySignatures;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Rounds;
-import org.nareva.aggregator.transfers.RunningSum;
 import org.nareva.aggregator.unmasking.KeyHolders;
 import org.nareva.aggregator.unmasking.ManifestUnmasking;
 import org.nareva.aggregator.v1.Child;
@@ -28,14 +29,16 @@ import org.nareva.documents.PayloadFormat;
 import org.nareva.documents.PayloadKind;
 import org.nareva.documents.RoundSpec;
 import org.nareva.masking.Fingerprint;
+import org.nareva.model.ModelFile;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.Version;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.IntSource;
+import org.nareva.tensors.IntStore;
 import org.nareva.tensors.Safetensors;
-import org.nareva.tensors.TensorLayout;
 
 /** Commits a test's commands through a running national leader, with that leader's keys. */
 public final class ScriptedLeader {
@@ -68,12 +71,14 @@ public final class ScriptedLeader {
     GroupState state = getState();
     Round round = state.getRound();
     RoundSpec spec = replica.getSpec(round.getSpec());
+    var deriver = new VersionDeriver(replica);
+    int[] unmasked = new int[spec.getPaddedLength()];
     ManifestUnmasking.Outcome outcome;
     try (var holders = new KeyHolders(replica.config);
         var unmasking = new ManifestUnmasking(replica, holders, round)) {
-      outcome = unmasking.unmask(new RunningSum(replica).getTotal(round));
+      outcome = unmasking.unmask(sums -> deriver.unmaskTotal(round, sums, IntStore.wrap(unmasked)));
     }
-    int[] aggregate = outcome.result().aggregate();
+    int[] aggregate = unmasked;
     if (forgery == Forgery.AGGREGATE_WITH_EQUAL_FINGERPRINT) {
       aggregate =
           IntStream.of(addKernelVector(aggregate, spec)).map(spec.getModulus()::center).toArray();
@@ -81,11 +86,11 @@ public final class ScriptedLeader {
     if (forgery == Forgery.AGGREGATE) {
       aggregate[0]++;
     } else if (forgery == Forgery.KEY_SUM) {
-      outcome.result().keySum()[0] = spec.getModulus().reduce(outcome.result().keySum()[0] + 1L);
+      outcome.keySum()[0] = spec.getModulus().reduce(outcome.keySum()[0] + 1L);
     }
     KeySum keySum = VersionWriter.createKeySum(outcome);
     Version.Builder version =
-        new VersionDeriver(replica).deriveVersion(state, keySum, aggregate).toBuilder();
+        deriver.deriveVersion(state, keySum, IntSource.wrap(aggregate)).toBuilder();
     Version initial = Rounds.parseVersion(state.getVersions(0));
     if (forgery == Forgery.WEIGHTS) {
       version.setWeights(putChangedTensors(initial.getWeights()));
@@ -109,7 +114,7 @@ public final class ScriptedLeader {
     for (Child site : Rounds.getAcceptedChildren(round)) {
       shares.mergeFrom(region.readShares(site, spec));
     }
-    int[] total = new RunningSum(region).getTotal(round);
+    int[] total = sumAcceptedPayloads(region, round);
     BlobRef original = putSummary(total, shares.build(), spec);
     BlobRef forged = putSummary(addKernelVector(total, spec), shares.build(), spec);
     Offer.Builder offer =
@@ -144,18 +149,34 @@ public final class ScriptedLeader {
     GroupState state = getState();
     float[] weights = new float[replica.getRoster().getSettings().dimension()];
     weights[1] = state.getVersionsCount();
+    Path file = replica.config.getDataDirectory().resolveSibling("supplied.safetensors");
+    try (OutputStream output = Files.newOutputStream(file)) {
+      ModelFile.write(output, weights);
+    }
     var writer = new VersionWriter(replica);
     Version.Builder version =
         writer
-            .putSupplied(
-                new FloatTensors(
-                    TensorLayout.ofVector("weights", weights.length), weights, Map.of()))
+            .putSupplied(file)
             .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
             .setOrigin(Version.Origin.SUPPLIED)
             .setOperatorId(operator.getId())
             .setRequestId(ByteString.copyFromUtf8("%016d".formatted(state.getVersionsCount())));
     writer.savePublished(
         state, version.setOperatorApproval(OperatorApprovals.sign(operator, version)));
+  }
+
+  private static int[] sumAcceptedPayloads(LocalReplica holder, Round round) throws IOException {
+    RoundSpec spec = holder.getSpec(round.getSpec());
+    int[] total = new int[spec.getPaddedLength()];
+    for (Child child : Rounds.getAcceptedChildren(round)) {
+      Offer offer = child.getOffer();
+      PayloadFormat.addTo(
+          total,
+          holder.getPayloads().getFile(Blobs.toId(offer.getPayload())),
+          spec,
+          PayloadKind.fromSiteCount(offer.getHeadersCount()));
+    }
+    return total;
   }
 
   private BlobRef putSummary(int[] total, ShareBundle shares, RoundSpec spec) throws IOException {

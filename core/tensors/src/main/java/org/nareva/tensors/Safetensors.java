@@ -1,8 +1,7 @@
 package org.nareva.tensors;
 
-import java.util.List;
-import java.io.ByteArrayOutputStream;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -11,7 +10,9 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.nareva.masking.Segment;
 import org.nareva.tensors.SafetensorsHeader.Entry;
 import org.nareva.tensors.TensorLayout.Tensor;
 
@@ -153,20 +154,32 @@ public final class Safetensors {
   }
 
   /** Returns the bytes that precede the values in a file with one I8 tensor. */
-  public static byte[] createByteHeader(String name, List<Integer> shape, Map<String, String> metadata) throws IOException {
+  public static byte[] createByteHeader(
+      String name, List<Integer> shape, Map<String, String> metadata) throws IOException {
     var output = new ByteArrayOutputStream();
-    SafetensorsHeader.write(output, new TensorLayout(List.of(new Tensor(name, shape))), DataType.I8, metadata);
+    SafetensorsHeader.write(
+        output, new TensorLayout(List.of(new Tensor(name, shape))), DataType.I8, metadata);
     return output.toByteArray();
   }
 
   /** Writes a file with one I32 vector. */
   public static void writeInts(OutputStream output, String name, int[] values) throws IOException {
-    SafetensorsHeader.write(
-        output, TensorLayout.ofVector(name, values.length), DataType.I32, Map.of());
-    writeChunks(
-        output,
-        values.length,
-        (chunk, index, count) -> chunk.asIntBuffer().put(values, index, count));
+    writeInts(output, name, IntSource.wrap(values));
+  }
+
+  public static void writeInts(OutputStream output, String name, IntSource values)
+      throws IOException {
+    int length = values.getLength();
+    SafetensorsHeader.write(output, TensorLayout.ofVector(name, length), DataType.I32, Map.of());
+    int[] buffer = new int[Math.min(Segment.CHUNK_LENGTH, length)];
+    ByteBuffer chunk =
+        ByteBuffer.allocate(buffer.length * Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    for (int start = 0; start < length; start += buffer.length) {
+      int count = Math.min(buffer.length, length - start);
+      values.read(start, buffer, 0, count);
+      chunk.asIntBuffer().put(buffer, 0, count);
+      output.write(chunk.array(), chunk.arrayOffset(), count * Integer.BYTES);
+    }
   }
 
   static TensorLayout createFloatLayout(SafetensorsHeader header)
@@ -182,8 +195,7 @@ public final class Safetensors {
     }
   }
 
-  static void decodeFloats(
-      DataType type, ByteBuffer chunk, float[] values, int start, int count) {
+  static void decodeFloats(DataType type, ByteBuffer chunk, float[] values, int start, int count) {
     if (type == DataType.F32) {
       chunk.asFloatBuffer().get(values, start, count);
       return;

@@ -1,6 +1,5 @@
 package org.nareva.derivation;
 
-import org.nareva.tensors.IntSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,7 +24,7 @@ import org.nareva.config.PrivacyUnit;
 import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.config.Settings;
-import org.nareva.documents.PayloadFormat;
+import org.nareva.documents.PackedAggregate;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.testing.TestFederation;
 import org.nareva.model.Checkpoint;
@@ -38,6 +37,7 @@ import org.nareva.privacy.Query;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Spec;
 import org.nareva.protocol.v1.Version;
+import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
 
 /**
@@ -97,7 +97,7 @@ class ReplayDeterminismTest {
         Arrays.setAll(
             aggregate, index -> random.nextInt(2 * limit) + (index % 97 == 0 ? 6 * limit : -limit));
         try (OutputStream output = Files.newOutputStream(path.resolve("aggregate-" + round))) {
-          PayloadFormat.writeAggregate(output, spec, aggregate);
+          PackedAggregate.write(output, spec, IntSource.wrap(aggregate));
         }
       }
     }
@@ -161,7 +161,7 @@ class ReplayDeterminismTest {
         RoundSpec spec =
             RoundSpec.verify(
                 ByteString.copyFrom(Files.readAllBytes(path.resolve("spec-" + round))), roster);
-        int[] aggregate = PayloadFormat.readAggregate(path.resolve("aggregate-" + round), spec);
+        int[] aggregate = PackedAggregate.open(path.resolve("aggregate-" + round), spec).toArray();
         Header.Builder header = Header.newBuilder().setTotalSpent(round * spec.getCost());
         List<Header> headers =
             roster.getSites().stream().map(site -> header.setSiteId(site.id()).build()).toList();

@@ -1,10 +1,10 @@
 package org.nareva.site;
 
-import org.nareva.protocol.v1.Version;
 import org.nareva.documents.RoundSpec;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.Version;
 import org.nareva.site.ledger.LedgerEntry;
 
 /** The next step of a site's round, as {@link SiteStateMachine} decides it. */
@@ -31,8 +31,9 @@ public sealed interface SiteAction {
   record Draw(RoundSpec spec, BlobRef model, long totalSpent) implements SiteAction {}
 
   /**
-   * Offer the recorded release, and commit the receipt to the ledger. Without its payload, this
-   * succeeds only if the region has already accepted it; otherwise the site declines.
+   * Offer the recorded release, again if a new assignee needs it, and commit the receipt. Without
+   * its payload, this succeeds only if the region has already accepted it; otherwise the site
+   * declines.
    */
   record Deliver(LedgerEntry entry) implements SiteAction {}
 

@@ -10,7 +10,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -110,7 +109,9 @@ class ModelCacheTest {
                     versions.get(1),
                     getWeights(1),
                     (blob, _, sink) -> {
-                      sink.accept(ByteBuffer.wrap(Objects.requireNonNull(files.get(blob)), 0, 3 * DIMENSION));
+                      sink.accept(
+                          ByteBuffer.wrap(
+                              Objects.requireNonNull(files.get(blob)), 0, 3 * DIMENSION));
                       throw new InterruptedException();
                     }))
         .isInstanceOf(InterruptedException.class);
@@ -153,18 +154,20 @@ class ModelCacheTest {
     }
     ByteBuffer code = DeltaCode.allocateCode(DeltaCode.MAX_BLOCK_SIZE);
     new DeltaCode()
-        .encodeBlock(update, weights, 0, DIMENSION, ByteBuffer.allocate(DeltaCode.FEEDBACK_SIZE), code);
+        .encodeBlock(
+            update, weights, 0, DIMENSION, ByteBuffer.allocate(DeltaCode.FEEDBACK_SIZE), code);
     DeltaHeader header =
         DeltaHeader.newBuilder()
             .setBaseWeights(versions.getLast().getWeights())
             .setBaseDelta(versions.getLast().getDelta())
             .setSafetensorsHeader(
-                ByteString.copyFrom(Safetensors.createFloatHeader(ModelFile.createTensors(weights))))
+                ByteString.copyFrom(
+                    Safetensors.createFloatHeader(ModelFile.createTensors(weights))))
             .build();
     Path file = directory.resolve("delta-" + versions.size());
     try (var output = new HashedFile(file)) {
       DeltaFile.appendFrame(output, header.toByteArray());
-      DeltaFile.appendFrame(output, Arrays.copyOf(code.array(), code.position()));
+      DeltaFile.appendFrame(output, ByteString.copyFrom(code.flip()).toByteArray());
     }
     versions.add(
         Version.newBuilder()

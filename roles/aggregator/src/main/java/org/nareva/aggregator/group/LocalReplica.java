@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.AggregatorOptions;
 import org.nareva.aggregator.recovery.RecoveryStatus;
+import org.nareva.aggregator.state.Assignments;
 import org.nareva.aggregator.state.RecoveryGrace;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
@@ -50,7 +51,10 @@ import org.nareva.storage.BlobId;
 import org.nareva.transport.Channels;
 import org.nareva.transport.Tls;
 
-/** This node's membership of its group: the state, the log and the payloads, in protocol terms. */
+/**
+ * This node's membership of its group: the state, the log and the payloads, in protocol terms. A
+ * standby has a further instance for each adopted region; see {@link #createAdoptedView}.
+ */
 public final class LocalReplica implements AutoCloseable {
   /** Reads a payload's file, and throws a {@link RefusedException} if its content is wrong. */
   @FunctionalInterface
@@ -60,6 +64,11 @@ public final class LocalReplica implements AutoCloseable {
 
   /** Below the timeout of a child's call. Its retry waits for the same proposal. */
   private static final Duration BATCHED_COMMIT_TIMEOUT = Duration.ofSeconds(10);
+
+  /**
+   * The instance for the group's own children. Only it has current values of the mutable fields.
+   */
+  public final LocalReplica home;
 
   public final NodeConfig config;
   public final Tier tier;
@@ -84,9 +93,14 @@ public final class LocalReplica implements AutoCloseable {
 
   private final CommandBatcher batcher;
 
+  /** Empty in {@link #home}. */
+  private final String adoptedRegionId;
+
   private volatile @Nullable RoundSpec verifiedSpec;
 
   public LocalReplica(NodeConfig config, AggregatorOptions options) throws IOException {
+    home = this;
+    adoptedRegionId = "";
     this.config = config;
     tier = config.getSelf().role() == Role.NATIONAL ? Tier.NATIONAL : Tier.REGIONAL;
     listener = options.listener();
@@ -103,6 +117,55 @@ public final class LocalReplica implements AutoCloseable {
     recovery = new RecoveryStatus(tier, group, applied);
   }
 
+  private LocalReplica(LocalReplica home, String adoptedRegionId) {
+    this.home = home;
+    this.adoptedRegionId = adoptedRegionId;
+    config = home.config;
+    tier = home.tier;
+    applied = home.applied;
+    group = home.group;
+    recovery = home.recovery;
+    work = home.work;
+    batcher = home.batcher;
+    listener = event -> home.listener.accept(new AggregatorEvent.Adopted(adoptedRegionId, event));
+  }
+
+  /**
+   * Returns a view whose state, commands and events are those of {@code regionId}. Do not close it.
+   */
+  public LocalReplica createAdoptedView(String regionId) {
+    return new LocalReplica(home, regionId);
+  }
+
+  /** Returns the region whose sites this instance serves, or the id of the national group. */
+  public String getRegionId() {
+    return isAdopted() ? adoptedRegionId : config.getSelf().group();
+  }
+
+  /** Returns the path of a temporary file, of which each hosted region has its own. */
+  public Path getWorkFile(String name) {
+    return config.getDataDirectory().resolve(isAdopted() ? adoptedRegionId + "." + name : name);
+  }
+
+  public boolean isAdopted() {
+    return !adoptedRegionId.isEmpty();
+  }
+
+  /** Returns the group's state for any region that it may serve. */
+  public GroupState getRegionState(String regionId) {
+    return Assignments.getRegionState(
+        home.getState(), regionId.equals(home.getRegionId()) ? "" : regionId);
+  }
+
+  /** The times are those of the group's own round. */
+  public AppliedState.TimedState getTimedState() {
+    AppliedState.TimedState timed = applied.getCurrent();
+    return new AppliedState.TimedState(
+        Assignments.getRegionState(timed.state(), adoptedRegionId),
+        timed.openedAtNanos(),
+        timed.phaseStartedAtNanos());
+  }
+
   /** Returns a new channel to each other replica of this group, by id. The caller closes them. */
   public Map<String, ManagedChannel> openPeerChannels() {
     Member self = config.getSelf();
@@ -113,7 +176,7 @@ public final class LocalReplica implements AutoCloseable {
 
   /** Returns whether {@link #isStorageUnavailable} covers the peers' disks in this term. */
   public boolean hasCheckedDisks() {
-    return diskCheckTerm == group.getTerm();
+    return home.diskCheckTerm == group.getTerm();
   }
 
   public Roster getRoster() {
@@ -125,7 +188,7 @@ public final class LocalReplica implements AutoCloseable {
   }
 
   public GroupState getState() {
-    return applied.getCurrent().state();
+    return Assignments.getRegionState(applied.getCurrent().state(), adoptedRegionId);
   }
 
   public Round getRound() {
@@ -206,12 +269,13 @@ public final class LocalReplica implements AutoCloseable {
   }
 
   /**
-   * Commits {@code command} once a majority has fsynced {@code payloads}.
+   * Commits {@code unrouted} for this region, once a majority has fsynced {@code payloads}.
    *
    * @throws RefusedException with the state machine's refusal, or with a retryable reason if the
    *     outcome is unknown
    */
-  public void commit(Command command, List<BlobId> payloads) throws InterruptedException {
+  public void commit(Command unrouted, List<BlobId> payloads) throws InterruptedException {
+    Command command = unrouted.toBuilder().setAdoptedRegionId(adoptedRegionId).build();
     byte[] result;
     if (command.hasRecordHeaders() || !command.getChildId().isEmpty()) {
       result =

@@ -21,6 +21,7 @@ import org.nareva.protocol.v1.ReceiptBatch;
 import org.nareva.protocol.v1.ReceiptBatchReply;
 import org.nareva.replication.NotLeaderException;
 import org.nareva.replication.Watermarks;
+import org.nareva.transport.Callers;
 
 /** Has the national tier record a region's acceptances and watermark, in batches. Thread-safe. */
 final class ReceiptForwarder {
@@ -32,6 +33,7 @@ final class ReceiptForwarder {
   private final GroupClient national;
   private final Watermarks watermarks;
   private long round;
+  private long assignmentNumber;
   private @Nullable GroupCommit<String, String> commits;
 
   ReceiptForwarder(GroupClient national, Watermarks watermarks) {
@@ -40,16 +42,24 @@ final class ReceiptForwarder {
   }
 
   /** Completes once the site may get its receipt, or else with a {@link RefusedException}. */
-  synchronized CompletableFuture<?> forwardAcceptance(long number, String siteId) {
-    if (commits == null || round != number) {
+  synchronized CompletableFuture<?> forwardAcceptance(long number, long assignment, String siteId) {
+    if (commits == null || round != number || assignmentNumber != assignment) {
       round = number;
-      commits = new GroupCommit<>(siteIds -> sendBatch(number, siteIds), _ -> 1, MAX_BATCH_SIZE);
+      assignmentNumber = assignment;
+      commits =
+          new GroupCommit<>(
+              siteIds -> sendBatch(number, assignment, siteIds), _ -> 1, MAX_BATCH_SIZE);
     }
     return commits.submit(siteId);
   }
 
-  private List<String> sendBatch(long number, List<String> siteIds) throws InterruptedException {
-    var batch = ReceiptBatch.newBuilder().setRound(number).addAllSiteIds(siteIds);
+  private List<String> sendBatch(long number, long assignment, List<String> siteIds)
+      throws InterruptedException {
+    var batch =
+        ReceiptBatch.newBuilder()
+            .setRound(number)
+            .setAssignmentNumber(assignment)
+            .addAllSiteIds(siteIds);
     RegisterCall carrier =
         request ->
             national
@@ -74,9 +84,14 @@ final class ReceiptForwarder {
       throw new RefusedException(
           Reason.NOT_FOUND, "the batch names a site outside region " + regionId);
     }
-    replica.commit(Commands.forChild(batch.getRound(), regionId).setRecordReceipts(batch).build());
+    String groupId = Callers.getCaller().group();
+    replica.commit(
+        Commands.forChild(batch.getRound(), regionId)
+            .setStandbyId(groupId.equals(regionId) ? "" : groupId)
+            .setRecordReceipts(batch)
+            .build());
     return ReceiptBatchReply.newBuilder()
-        .setRegister(NationalWatermarks.readRegister(replica, regionId))
+        .setRegister(NationalWatermarks.readRegister(replica, groupId))
         .build();
   }
 }

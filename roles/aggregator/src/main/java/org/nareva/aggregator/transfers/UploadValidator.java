@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.nareva.aggregator.group.LocalReplica;
-import org.nareva.aggregator.rounds.TierRole;
+import org.nareva.aggregator.rounds.RoundRole;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.GroupTransitions;
 import org.nareva.aggregator.state.Rounds;
@@ -45,9 +45,9 @@ final class UploadValidator {
   private final Map<String, Semaphore> childPermits = new ConcurrentHashMap<>();
 
   private final LocalReplica replica;
-  private final TierRole role;
+  private final RoundRole role;
 
-  UploadValidator(LocalReplica replica, TierRole role) {
+  UploadValidator(LocalReplica replica, RoundRole role) {
     this.replica = replica;
     this.role = role;
     verificationPermits =
@@ -98,7 +98,8 @@ final class UploadValidator {
   }
 
   /** Finishes and verifies an upload, and commits its acceptance. */
-  Receipt acceptPayload(Round round, Child child, PayloadWriter writer)
+  Receipt acceptPayload(
+      Round round, Child child, PayloadWriter writer, UploadFingerprint fingerprint)
       throws IOException, InterruptedException {
     writer.finish();
     Offer offer = child.getOffer();
@@ -107,7 +108,7 @@ final class UploadValidator {
     Semaphore childPermit = childPermits.computeIfAbsent(child.getId(), _ -> new Semaphore(1));
     childPermit.acquire();
     try {
-      role.checkShares(offer, verifyPayload(child, spec, headers), spec);
+      role.checkShares(offer, verifyPayload(child, spec, headers, fingerprint), spec);
     } catch (RefusedException e) {
       throw rejectChild(round.getNumber(), child.getId(), e);
     } finally {
@@ -126,10 +127,15 @@ final class UploadValidator {
     return receipt;
   }
 
-  private ShareBundle verifyPayload(Child child, RoundSpec spec, List<Header> headers)
+  private ShareBundle verifyPayload(
+      Child child, RoundSpec spec, List<Header> headers, UploadFingerprint fingerprint)
       throws IOException, InterruptedException {
+    boolean isVectorValid = fingerprint.matches(SiteHeader.sumFingerprints(headers, spec));
     verificationPermits.acquire();
     try {
+      if (isVectorValid) {
+        return replica.readShares(child, spec);
+      }
       // The child is at fault only if the bytes that fail are the bytes that it sent.
       return replica.readOrRepairPayload(child, file -> PayloadFormat.verify(file, spec, headers));
     } finally {

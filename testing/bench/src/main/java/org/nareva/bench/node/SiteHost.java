@@ -7,12 +7,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nareva.bench.control.NodeEvent;
 import org.nareva.bench.control.NodeEvent.Kind;
+import org.nareva.bench.history.HistoryEvent;
 import org.nareva.bench.history.Recorder;
 import org.nareva.bench.history.SiteObserver;
 import org.nareva.bench.workload.SiteIndex;
 import org.nareva.bench.workload.SitePlan;
 import org.nareva.bench.workload.Workload;
-import org.nareva.client.GroupClient;
+import org.nareva.client.RegionClient;
 import org.nareva.config.NodeConfig;
 import org.nareva.model.Trainer;
 import org.nareva.monitoring.EventLogs;
@@ -47,7 +48,7 @@ final class SiteHost {
     var silencer = new SiteSilencer(runner);
     var upstream =
         new DropoutUpstream(
-            new GroupClient(config, site.formatRegionId(), List.of(observer, silencer)),
+            new RegionClient(config, List.of(observer, silencer)),
             silencer,
             round -> plan.findDropout(site, round),
             workload.rounds(),
@@ -80,6 +81,9 @@ final class SiteHost {
       }
     } else if (event instanceof SiteEvent.Delivered) {
       runner.report(createEvent(site, Kind.DELIVERED, event.round()));
+      if (plan.findDropout(site, event.round()).isPresent()) {
+        recorder.append(new HistoryEvent.SiteSilenced(site.formatId(), event.round()));
+      }
     } else if (event instanceof SiteEvent.ModelDownloaded) {
       runner.report(createEvent(site, Kind.DOWNLOADED, event.round()));
       try {
