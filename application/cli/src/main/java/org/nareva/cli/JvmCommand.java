@@ -1,6 +1,5 @@
 package org.nareva.cli;
 
-import org.nareva.tensors.SegmentPool;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import org.nareva.config.PrivacyUnit;
 import org.nareva.config.Role;
 import org.nareva.config.Settings;
 import org.nareva.records.EncodedRecords;
+import org.nareva.tensors.SegmentPool;
 import org.nareva.transport.EventLoops;
 
 /**
@@ -244,9 +244,7 @@ public final class JvmCommand {
   private static long computeHeapSize(Role role, int dimension, int nodeCount) {
     long vectorSize = (long) Integer.BYTES * dimension;
     return switch (role) {
-      case SITE ->
-          (160 + 2L * nodeCount) * MIB
-              + countBusyNodes(nodeCount) * 13L * vectorSize;
+      case SITE -> (160 + 2L * nodeCount) * MIB + countBusyNodes(nodeCount) * 13L * vectorSize;
       case REGION -> nodeCount * 104L * MIB;
       case NATIONAL, OPERATOR -> nodeCount * (512 * MIB + 16 * vectorSize);
       case KEY_HOLDER -> nodeCount * 512L * MIB;

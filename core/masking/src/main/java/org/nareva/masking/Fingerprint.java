@@ -1,15 +1,16 @@
 package org.nareva.masking;
 
-import jdk.incubator.vector.DoubleVector;
-import jdk.incubator.vector.IntVector;
-import static org.nareva.masking.Lanes.DOUBLES;
-import static org.nareva.masking.Lanes.INTS;
 import static jdk.incubator.vector.VectorOperators.ADD;
+import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.OR;
 import static jdk.incubator.vector.VectorOperators.XOR;
-import static jdk.incubator.vector.VectorOperators.ASHR;
+import static org.nareva.masking.Lanes.DOUBLES;
+import static org.nareva.masking.Lanes.INTS;
+
 import java.util.Arrays;
 import java.util.Objects;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.IntVector;
 
 /**
  * Public random linear forms of a vector mod {@code q}. Fingerprints add as vectors do. Each form

@@ -1,8 +1,8 @@
 package org.nareva.masking;
 
 import static org.nareva.masking.Lanes.DOUBLES;
-
 import static org.nareva.masking.Lanes.ROUNDING_BIAS;
+
 import jdk.incubator.vector.DoubleVector;
 
 /**
@@ -115,9 +115,11 @@ final class InverseNtt {
       double twiddle = twiddles[Ring.DEGREE / 2 + pair];
       for (int lane = 0; lane < LANE_COUNT; lane += DOUBLES.length()) {
         int index = pair * PAIR_LENGTH + lane;
-        DoubleVector x = multiplyModulo(Lanes.loadAsDoubles(entries, index), xFactor, q, reciprocal, exact);
+        DoubleVector x =
+            multiplyModulo(Lanes.loadAsDoubles(entries, index), xFactor, q, reciprocal, exact);
         DoubleVector y =
-            multiplyModulo(Lanes.loadAsDoubles(entries, index + LANE_COUNT), yFactor, q, reciprocal, exact);
+            multiplyModulo(
+                Lanes.loadAsDoubles(entries, index + LANE_COUNT), yFactor, q, reciprocal, exact);
         x.add(y).intoArray(data, index);
         multiplyModulo(x.sub(y), twiddle, q, reciprocal, exact).intoArray(data, index + LANE_COUNT);
       }

@@ -1,11 +1,12 @@
 package org.nareva.masking;
 
-import jdk.incubator.vector.DoubleVector;
 import static org.nareva.masking.Lanes.DOUBLES;
 import static org.nareva.masking.Lanes.ROUNDING_BIAS;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import jdk.incubator.vector.DoubleVector;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -3,15 +3,15 @@ package org.nareva.masking;
 import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.GT;
+import static org.nareva.masking.Lanes.BYTES;
 import static org.nareva.masking.Lanes.FLOATS;
 import static org.nareva.masking.Lanes.INTS;
 
-import java.lang.invoke.VarHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import jdk.incubator.vector.ByteVector;
-import static org.nareva.masking.Lanes.BYTES;
 import java.util.Objects;
+import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 

@@ -3,8 +3,6 @@ package org.nareva.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.nareva.tensors.FloatSource;
-import org.nareva.tensors.FloatSink;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -17,6 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.model.copies.TrainingCopy;
+import org.nareva.tensors.FloatSink;
+import org.nareva.tensors.FloatSource;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.Safetensors;
 import org.nareva.tensors.TensorLayout;
@@ -56,7 +56,8 @@ class FrozenTensorsTest {
     float[] trained = {5, 5, 1.5f, 900, 2};
 
     FloatTensors model = createModel(FROZEN_NAMES);
-new WeightDifference(model, FloatSource.wrap(model.values())).subtractModel(FloatSource.wrap(trained), FloatSink.wrap(trained));
+    new WeightDifference(model, FloatSource.wrap(model.values()))
+        .subtractModel(FloatSource.wrap(trained), FloatSink.wrap(trained));
 
     assertThat(trained).containsExactly(0, 0, 0.5f, 0, 0);
   }

@@ -1,13 +1,14 @@
 package org.nareva.privacy;
 
-import jdk.incubator.vector.IntVector;
-import static org.nareva.masking.Lanes.INTS;
 import static jdk.incubator.vector.VectorOperators.LSHR;
+import static org.nareva.masking.Lanes.INTS;
+
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.random.RandomGenerator;
+import jdk.incubator.vector.IntVector;
 
 /**
  * Walker's alias method over 4096 outcomes, in integers. Each probability is its weight's share

@@ -1,13 +1,14 @@
 package org.nareva.privacy;
 
-import jdk.incubator.vector.IntVector;
-import static org.nareva.masking.Lanes.INTS;
+import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.XOR;
-import static jdk.incubator.vector.VectorOperators.ASHR;
+import static org.nareva.masking.Lanes.INTS;
+
 import java.math.BigInteger;
 import java.util.random.RandomGenerator;
+import jdk.incubator.vector.IntVector;
 import org.jspecify.annotations.Nullable;
 import org.nareva.masking.Keystream;
 import org.nareva.masking.Vectors;

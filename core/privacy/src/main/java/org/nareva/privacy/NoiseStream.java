@@ -1,10 +1,11 @@
 package org.nareva.privacy;
 
-import jdk.incubator.vector.DoubleVector;
-import org.nareva.masking.Lanes;
 import static org.nareva.masking.Lanes.DOUBLES;
 import static org.nareva.masking.Lanes.loadAsDoubles;
+
+import jdk.incubator.vector.DoubleVector;
 import org.nareva.masking.Keystream;
+import org.nareva.masking.Lanes;
 import org.nareva.masking.Ring;
 
 /** Discrete Gaussian noise for consecutive blocks of a release. Not thread-safe. */
@@ -24,8 +25,8 @@ public final class NoiseStream {
   }
 
   /**
-   * Adds new noise to the whole blocks {@code rounded[0, count)} and quantizes the sums, in place. No branch or
-   * address depends on their values.
+   * Adds new noise to the whole blocks {@code rounded[0, count)} and quantizes the sums, in place.
+   * No branch or address depends on their values.
    */
   public void addTo(int[] rounded, int count) {
     for (int start = 0; start < count; start += Ring.DEGREE) {

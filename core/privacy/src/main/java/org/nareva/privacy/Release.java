@@ -1,9 +1,9 @@
 package org.nareva.privacy;
 
-import org.nareva.masking.Vectors;
 import java.util.Arrays;
 import org.nareva.masking.Keystream;
 import org.nareva.masking.Ring;
+import org.nareva.masking.Vectors;
 
 /**
  * Turns an update into the only form in which it may be masked: an integer vector of norm at most

@@ -44,8 +44,8 @@ public final class TrustedSum {
   }
 
   /**
-   * The second pass: as {@link SiteSum#splitValues}, for {@code sum[0, count)}. No branch or address
-   * depends on the values.
+   * The second pass: as {@link SiteSum#splitValues}, for {@code sum[0, count)}. No branch or
+   * address depends on the values.
    *
    * @param squaredNorm the first pass's total over the whole sum
    */

@@ -130,7 +130,8 @@ class DiscreteGaussianTest {
 
   private int[] sampleValues(int sigma, int count) {
     int[] values = new int[Math.ceilDiv(count, 16) * 16];
-    DiscreteGaussian.of(sigma).fillSamples(values, new int[values.length], new int[values.length], random);
+    DiscreteGaussian.of(sigma)
+        .fillSamples(values, new int[values.length], new int[values.length], random);
     return Arrays.copyOf(values, count);
   }
 

@@ -3,7 +3,6 @@ package org.nareva.privacy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import org.nareva.masking.Ring;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
@@ -15,6 +14,7 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nareva.masking.Ring;
 
 /** Checks the arithmetic, and the lemmas of docs/design/quantization.md on exact distributions. */
 class QuantizerTest {

@@ -10,7 +10,8 @@ import org.nareva.masking.Segment;
  * {@code length} little-endian floats from {@code byteOffset} of a file. The caller closes {@code
  * channel}. Thread-safe.
  */
-public record FileFloats(FileChannel channel, long byteOffset, int length) implements FloatSource, FloatSink {
+public record FileFloats(FileChannel channel, long byteOffset, int length)
+    implements FloatSource, FloatSink {
   @Override
   public int getLength() {
     return length;

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.nareva.masking.Segment;
+
 /**
  * Subtracts a model from the weights that were trained from it, in the precision of the training.
  *
@@ -146,7 +147,8 @@ public final class WeightDifference {
    * If {@code rounding} cannot produce some trained value, returns a number that makes the whole
    * tensor's sum negative.
    */
-  private static int countUnchanged(Rounding rounding, float[] trained, float[] weights, int count) {
+  private static int countUnchanged(
+      Rounding rounding, float[] trained, float[] weights, int count) {
     int unchangedCount = 0;
     for (int index = 0; index < count; index++) {
       if (rounding.apply(trained[index]) != trained[index]) {

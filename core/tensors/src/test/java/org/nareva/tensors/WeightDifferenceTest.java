@@ -3,12 +3,12 @@ package org.nareva.tensors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import org.nareva.masking.Segment;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nareva.masking.Segment;
 import org.nareva.tensors.TensorLayout.Tensor;
 
 class WeightDifferenceTest {
@@ -17,8 +17,7 @@ class WeightDifferenceTest {
   /** The second tensor stays in F32, as a norm layer does in mixed precision. */
   @ParameterizedTest
   @ValueSource(strings = {"F32", "F16", "BF16", "truncated BF16"})
-  void keepsTheTrainedChangeAndDropsTheRoundingError(String precision)
-      throws IOException {
+  void keepsTheTrainedChangeAndDropsTheRoundingError(String precision) throws IOException {
     var random = new Random(1);
     float[] weights = new float[LENGTH + 1];
     float[] trained = new float[LENGTH + 1];
@@ -33,7 +32,7 @@ class WeightDifferenceTest {
         new TensorLayout(List.of(new Tensor("a", List.of(LENGTH)), new Tensor("b", List.of())));
 
     new WeightDifference(TensorInfo.of(layout, Map.of()), FloatSource.wrap(weights))
-.subtractModel(FloatSource.wrap(trained), FloatSink.wrap(trained));
+        .subtractModel(FloatSource.wrap(trained), FloatSink.wrap(trained));
 
     float[] expected = new float[LENGTH + 1];
     expected[7] = 0.25f;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
-import org.nareva.privacy.TrustedSum;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +23,7 @@ import org.nareva.model.evaluation.PrivateEvaluation;
 import org.nareva.model.patient.PatientTrainer;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Release;
-import org.nareva.privacy.SiteSum;
+import org.nareva.privacy.TrustedSum;
 import org.nareva.records.CsvRecords;
 import org.nareva.records.EncodedRecords;
 import org.nareva.tensors.FloatTensors;

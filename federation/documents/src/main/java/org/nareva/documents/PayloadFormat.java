@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import org.nareva.masking.Fingerprint;
-import org.nareva.masking.Mask;
 import org.nareva.masking.Packing;
 import org.nareva.masking.Ring;
 import org.nareva.masking.Segment;

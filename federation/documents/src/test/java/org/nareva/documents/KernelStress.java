@@ -1,16 +1,12 @@
 package org.nareva.documents;
 
-import java.util.Arrays;
-import org.nareva.masking.Segment;
-import org.nareva.masking.SegmentMasker;
-import org.nareva.privacy.Release;
-import org.nareva.privacy.Calibration;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -23,7 +19,11 @@ import org.nareva.masking.Keystream;
 import org.nareva.masking.Mask;
 import org.nareva.masking.Modulus;
 import org.nareva.masking.Packing;
+import org.nareva.masking.Segment;
+import org.nareva.masking.SegmentMasker;
 import org.nareva.masking.Vectors;
+import org.nareva.privacy.Calibration;
+import org.nareva.privacy.Release;
 import org.nareva.tensors.RiceCode;
 import org.nareva.tensors.Safetensors;
 
@@ -75,7 +75,12 @@ public final class KernelStress {
     kernels.put(
         "unpack", modifyCopy(copy -> switched.unpack(ByteBuffer.wrap(packed), copy, 0, LENGTH)));
     kernels.put("keystream", modifyCopy(copy -> createKeystream().fillInts(copy, 0, LENGTH)));
-    kernels.put("noise", modifyCopy(copy -> Release.addNoise(copy, Calibration.compute(LENGTH, 48, 32, 1L << 40), createKeystream())));
+    kernels.put(
+        "noise",
+        modifyCopy(
+            copy ->
+                Release.addNoise(
+                    copy, Calibration.compute(LENGTH, 48, 32, 1L << 40), createKeystream())));
     kernels.put("mask", modifyCopy(copy -> mask.apply(copy, key)));
     kernels.put("unmask", modifyCopy(copy -> mask.remove(copy, key)));
     kernels.put(

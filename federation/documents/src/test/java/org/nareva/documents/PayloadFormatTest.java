@@ -8,16 +8,11 @@ import static org.nareva.documents.testing.TestFederation.createPayload;
 import static org.nareva.documents.testing.TestFederation.getHeaders;
 import static org.nareva.documents.testing.TestFederation.sumMasked;
 
-import java.nio.ByteBuffer;
-import org.nareva.masking.Mask;
-import org.nareva.masking.Packing;
-import org.nareva.masking.Segment;
-import org.nareva.masking.SegmentMasker;
-import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -28,7 +23,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.documents.testing.TestFederation;
 import org.nareva.documents.testing.TestFederation.Contribution;
+import org.nareva.masking.Mask;
 import org.nareva.masking.ModulusSwitch;
+import org.nareva.masking.Packing;
+import org.nareva.masking.Segment;
+import org.nareva.masking.SegmentMasker;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Reason;
@@ -40,7 +39,6 @@ class PayloadFormatTest {
   private static List<Contribution> contributions;
   private static List<SiteShares> shares;
   private static Contribution first;
-
 
   @TempDir Path directory;
 

@@ -1,28 +1,25 @@
 package org.nareva.site;
 
-import org.nareva.site.training.TrainingInput;
-import org.nareva.site.release.Clipping;
-import org.nareva.site.release.RoundedUpdate;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
-import org.nareva.privacy.Release;
-import org.nareva.privacy.SiteSum;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.site.ledger.TrainingOutcome;
+import org.nareva.site.release.Clipping;
 import org.nareva.site.release.ReleaseBuilder;
 import org.nareva.site.release.ReleaseSchedule;
+import org.nareva.site.release.RoundedUpdate;
 import org.nareva.site.release.Workspace;
 import org.nareva.site.storage.PlatformTask;
 import org.nareva.site.training.TrainerSetupException;
 import org.nareva.site.training.Training;
-import org.nareva.tensors.FloatTensors;
+import org.nareva.site.training.TrainingInput;
 
 /**
  * Trains and builds one release on a {@link ReleaseSchedule}.

@@ -1,6 +1,5 @@
 package org.nareva.site;
 
-import org.nareva.site.training.TrainingInput;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,8 +26,8 @@ import org.nareva.site.storage.SiteStorage;
 import org.nareva.site.storage.StorageMonitor;
 import org.nareva.site.training.TrainerRetrial;
 import org.nareva.site.training.Training;
+import org.nareva.site.training.TrainingInput;
 import org.nareva.site.training.UnpaidTrainingLimit;
-import org.nareva.tensors.FloatTensors;
 
 /** The parts of a site that outlive a round. */
 record SiteContext(

@@ -12,8 +12,9 @@ import org.nareva.site.ledger.TrainingOutcome;
  * thread, so the round's work is blocked until the listener returns. Heartbeats continue. That
  * thread is interrupted when the round closes or the node stops.
  *
- * <p>{@link Trained}, {@link TrainingFailed}, {@link ValuesMasked} and {@link ReleaseDrawn} are delivered while the site
- * holds one of the process's cores, so a listener must not block on them for long.
+ * <p>{@link Trained}, {@link TrainingFailed}, {@link ValuesMasked} and {@link ReleaseDrawn} are
+ * delivered while the site holds one of the process's cores, so a listener must not block on them
+ * for long.
  */
 public sealed interface SiteEvent {
   long round();

@@ -1,9 +1,9 @@
 package org.nareva.simulation;
 
-import java.nio.ByteBuffer;
 import com.google.common.base.Preconditions;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -203,7 +203,9 @@ final class SimulatedSite {
     int[] key = scheduler.mutation == Mutation.SKIP_MASK ? new int[Ring.DEGREE] : sharedKey.key();
     int[] masked = release.clone();
     mask.apply(masked, key);
-    spec.createPacking(PayloadKind.SITE).roundAndPack(masked, masked.length, release, ByteBuffer.allocate(Integer.BYTES * masked.length));
+    spec.createPacking(PayloadKind.SITE)
+        .roundAndPack(
+            masked, masked.length, release, ByteBuffer.allocate(Integer.BYTES * masked.length));
     List<ByteString> shares = sharedKey.sealedShares();
     Payload payload =
         Payload.create(

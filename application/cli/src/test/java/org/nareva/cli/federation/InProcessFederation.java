@@ -2,7 +2,6 @@ package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.fail;
 
-import org.nareva.privacy.Release;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
@@ -52,6 +51,7 @@ import org.nareva.keyholder.KeyHolderEvent;
 import org.nareva.keyholder.KeyHolderNode;
 import org.nareva.model.Trainer;
 import org.nareva.privacy.Budget;
+import org.nareva.privacy.Release;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;

@@ -1,9 +1,9 @@
 package org.nareva.cli.federation;
 
-import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -110,7 +110,9 @@ final class ScriptedSite implements AutoCloseable {
     String id = config.getSelf().id();
     SiteShares.Builder shares = SiteShares.newBuilder().setSiteId(id);
     int length = draft.values.length;
-    spec.createPacking(PayloadKind.SITE).roundAndPack(draft.values, length, new int[length], ByteBuffer.allocate(Integer.BYTES * length));
+    spec.createPacking(PayloadKind.SITE)
+        .roundAndPack(
+            draft.values, length, new int[length], ByteBuffer.allocate(Integer.BYTES * length));
     try (OutputStream output = Files.newOutputStream(payloadFile)) {
       PayloadFormat.write(
           output,

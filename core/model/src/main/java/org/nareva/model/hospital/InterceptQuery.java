@@ -1,11 +1,10 @@
 package org.nareva.model.hospital;
 
-import org.nareva.tensors.TensorInfo;
 import java.util.Map;
 import java.util.Optional;
-import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.MetadataNumbers;
+import org.nareva.tensors.TensorInfo;
 
 /**
  * What a version of the {@link CalibratedOptimizer} asks sites to put in coordinate 0 of their

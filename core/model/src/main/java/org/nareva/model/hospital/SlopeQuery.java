@@ -1,14 +1,13 @@
 package org.nareva.model.hospital;
 
-import org.nareva.tensors.TensorInfo;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
 import org.nareva.records.CompactRecords;
 import org.nareva.records.EncodedRecord;
-import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.MetadataNumbers;
+import org.nareva.tensors.TensorInfo;
 
 /**
  * Asks sites whether the model's calibration slope on their records exceeds {@code candidate}. The

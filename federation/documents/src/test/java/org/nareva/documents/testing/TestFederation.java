@@ -3,11 +3,11 @@ package org.nareva.documents.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -129,7 +129,9 @@ public final class TestFederation {
     int[] key = sharedKey.key();
     int[] masked = release.clone();
     mask.apply(masked, key);
-    spec.createPacking(PayloadKind.SITE).roundAndPack(masked, masked.length, release, ByteBuffer.allocate(Integer.BYTES * masked.length));
+    spec.createPacking(PayloadKind.SITE)
+        .roundAndPack(
+            masked, masked.length, release, ByteBuffer.allocate(Integer.BYTES * masked.length));
     List<ByteString> sealedShares = sharedKey.sealedShares();
     SiteShares shares =
         SiteShares.newBuilder().setSiteId(siteId).addAllSealedShares(sealedShares).build();

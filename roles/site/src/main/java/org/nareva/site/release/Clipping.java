@@ -1,6 +1,5 @@
 package org.nareva.site.release;
 
-import org.nareva.privacy.RandomRounding;
 import java.io.IOException;
 import java.util.Arrays;
 import org.nareva.masking.Keystream;
@@ -8,6 +7,7 @@ import org.nareva.masking.Mask;
 import org.nareva.masking.Segment;
 import org.nareva.masking.Vectors;
 import org.nareva.privacy.Calibration;
+import org.nareva.privacy.RandomRounding;
 import org.nareva.privacy.Release;
 import org.nareva.privacy.SiteSum;
 import org.nareva.privacy.TrustedSum;

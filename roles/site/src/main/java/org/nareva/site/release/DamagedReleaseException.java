@@ -1,7 +1,5 @@
 package org.nareva.site.release;
 
-import org.nareva.protocol.RefusedException;
-
 /** A payload failed its own site's check, so this process's memory cannot be trusted. */
 public final class DamagedReleaseException extends RuntimeException {
   private static final long serialVersionUID = 1;

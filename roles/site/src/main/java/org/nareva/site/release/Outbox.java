@@ -1,16 +1,12 @@
 package org.nareva.site.release;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.security.DigestOutputStream;
-import java.security.MessageDigest;
 import org.nareva.client.Blobs;
-import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Header;
 import org.nareva.site.storage.SiteStorage;
 import org.nareva.storage.BlobId;

@@ -1,36 +1,32 @@
 package org.nareva.site.release;
 
-import org.nareva.documents.PayloadKind;
-import org.nareva.documents.ShareSealing.MaskKey;
-import org.nareva.masking.Mask;
-import org.nareva.masking.Packing;
-import org.nareva.masking.Fingerprint;
-import org.nareva.masking.Segment;
-import org.nareva.masking.SegmentMasker;
-import org.nareva.privacy.NoiseStream;
-import org.nareva.privacy.SiteSum;
-import org.nareva.tensors.SegmentPool;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.nareva.client.Blobs;
 import org.nareva.config.NodeConfig;
 import org.nareva.documents.PayloadFormat;
+import org.nareva.documents.PayloadKind;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.ShareSealing;
+import org.nareva.documents.ShareSealing.MaskKey;
 import org.nareva.documents.SiteHeader;
+import org.nareva.masking.Fingerprint;
+import org.nareva.masking.Mask;
+import org.nareva.masking.Packing;
+import org.nareva.masking.Segment;
+import org.nareva.masking.SegmentMasker;
+import org.nareva.privacy.NoiseStream;
+import org.nareva.privacy.SiteSum;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
-import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Header;
-import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SiteShares;
-import org.nareva.storage.BlobId;
+import org.nareva.tensors.SegmentPool;
 
 /** Turns a release into a payload and its signed header. */
 public final class ReleaseBuilder {

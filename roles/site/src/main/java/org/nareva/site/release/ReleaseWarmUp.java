@@ -1,20 +1,20 @@
 package org.nareva.site.release;
 
-import org.nareva.masking.Keystream;
-import org.nareva.privacy.Release;
-import org.nareva.tensors.FloatSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.nareva.config.NodeConfig;
 import org.nareva.documents.RoundSpec;
+import org.nareva.masking.Keystream;
 import org.nareva.masking.Vectors;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.copies.TrainingCopy;
 import org.nareva.privacy.Calibration;
+import org.nareva.privacy.Release;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.tensors.FloatSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,19 +1,17 @@
 package org.nareva.site.training;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import java.nio.channels.FileChannel;
-import org.nareva.masking.Segment;
-import org.nareva.tensors.FileFloats;
-import org.nareva.tensors.FloatSource;
+
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -26,14 +24,14 @@ import org.nareva.config.PrivacyUnit;
 import org.nareva.config.RecordsConfig;
 import org.nareva.config.Settings;
 import org.nareva.config.TrainerConfig;
-import org.nareva.model.ModelFile;
-import org.nareva.model.Trainer;
+import org.nareva.masking.Segment;
 import org.nareva.records.Snapshot;
 import org.nareva.records.TimeBudget;
 import org.nareva.site.records.SnapshotStore;
 import org.nareva.site.storage.SiteStorage;
 import org.nareva.storage.DurableFiles;
-import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.FileFloats;
+import org.nareva.tensors.FloatSource;
 import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.Safetensors;
 import org.nareva.tensors.WeightDifference;
@@ -89,7 +87,9 @@ public final class CommandTrainer implements StreamingTrainer {
           createBuilder(sandbox.createCommand(run, TrainerProcess.wrapCommand(config.command())));
       builder.environment().putAll(createRunEnvironment(run, round, budget));
       return TrainerProcess.run(
-              builder, getLogFile(node, round), (input, size) -> readUpdate(input, size, model, update))
+              builder,
+              getLogFile(node, round),
+              (input, size) -> readUpdate(input, size, model, update))
           .orElseThrow(() -> new IOException("the command wrote no regular file at NAREVA_OUTPUT"));
     } catch (IOException | InterruptedException e) {
       if (e instanceof TrainerSetupException && round != TrainerTrial.ROUND) {
@@ -181,7 +181,8 @@ public final class CommandTrainer implements StreamingTrainer {
     return environment;
   }
 
-  private FloatSource readUpdate(InputStream pipe, long size, TrainingInput model, FileFloats update) throws IOException {
+  private FloatSource readUpdate(
+      InputStream pipe, long size, TrainingInput model, FileFloats update) throws IOException {
     var input = new BufferedInputStream(pipe);
     Map<String, String> metadata;
     try {

@@ -1,6 +1,5 @@
 package org.nareva.site.training;
 
-import org.nareva.tensors.SegmentPool;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
@@ -9,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.nareva.tensors.SegmentPool;
 
 /** Runs training on a platform thread of its own, under a timeout. */
 public final class TimedTask {
@@ -58,10 +58,15 @@ public final class TimedTask {
     }
   }
 
-  /** The owner of a monitor, such as a class's loader, or a segment's task may itself be waiting for a core. */
+  /**
+   * The owner of a monitor, such as a class's loader, or a segment's task may itself be waiting for
+   * a core.
+   */
   private static boolean isRunnable(Thread thread) {
     Thread.State state = thread.getState();
-    return state == Thread.State.RUNNABLE || state == Thread.State.BLOCKED || SegmentPool.isServing(thread);
+    return state == Thread.State.RUNNABLE
+        || state == Thread.State.BLOCKED
+        || SegmentPool.isServing(thread);
   }
 
   private static long getCpuNanos(Thread thread) {

@@ -1,9 +1,5 @@
 package org.nareva.site.training;
 
-import org.nareva.tensors.TensorFile;
-import org.nareva.tensors.TensorInfo;
-import org.nareva.config.InitialModel;
-import java.util.Optional;
 import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -21,14 +17,14 @@ import org.nareva.config.Settings;
 import org.nareva.config.TrainerConfig;
 import org.nareva.model.ModelFile;
 import org.nareva.model.Trainer;
-import org.nareva.privacy.Release;
 import org.nareva.records.Snapshot;
 import org.nareva.site.SiteNode;
 import org.nareva.site.records.SnapshotStore;
 import org.nareva.site.records.SnapshotTrainer;
 import org.nareva.site.release.ReleaseSchedule;
 import org.nareva.storage.ExponentialBackoff;
-import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.TensorFile;
+import org.nareva.tensors.TensorInfo;
 import org.nareva.tensors.TensorNames;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

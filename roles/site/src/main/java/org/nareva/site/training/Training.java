@@ -1,11 +1,5 @@
 package org.nareva.site.training;
 
-import java.util.function.Supplier;
-import org.nareva.config.Roster;
-import org.nareva.site.release.Clipping;
-import org.nareva.site.release.RoundedUpdate;
-import org.nareva.tensors.FloatSource;
-import org.nareva.tensors.FrozenTensors;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -16,29 +10,30 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.nareva.config.ConfigException;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Optimizer;
 import org.nareva.config.PrivacyUnit;
+import org.nareva.config.Roster;
 import org.nareva.config.Settings;
 import org.nareva.documents.RoundSpec;
-import org.nareva.masking.Keystream;
-import org.nareva.masking.Vectors;
 import org.nareva.model.Trainer;
 import org.nareva.model.copies.TrainingCopy;
 import org.nareva.model.hospital.InterceptQuery;
 import org.nareva.model.hospital.SlopeQuery;
 import org.nareva.model.patient.PatientTrainer;
 import org.nareva.privacy.Calibration;
-import org.nareva.privacy.Release;
-import org.nareva.privacy.SiteSum;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.records.TimeBudget;
 import org.nareva.site.ledger.TrainingOutcome;
+import org.nareva.site.release.Clipping;
 import org.nareva.site.release.ReleaseSchedule;
-import org.nareva.tensors.FloatTensors;
+import org.nareva.site.release.RoundedUpdate;
+import org.nareva.tensors.FloatSource;
+import org.nareva.tensors.FrozenTensors;
 import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.TensorNames;
 import org.slf4j.Logger;
@@ -218,7 +213,8 @@ public final class Training implements AutoCloseable {
         _ -> {
           Optional<PatientTrainer> trainer = plan.trainer().findPatientTrainer();
           return trainer.isPresent()
-              ? Clipping.projectSparseSum(trainer.get().computeSum(model.loadTensors()), calibration)
+              ? Clipping.projectSparseSum(
+                  trainer.get().computeSum(model.loadTensors()), calibration)
               : computeTrustedSum(model, spec.getRound(), calibration);
         };
     try {
@@ -228,8 +224,7 @@ public final class Training implements AutoCloseable {
         lengthenDuration(deadline);
       }
       return new PatientResult(
-          result.value(),
-          isLate ? TrainingOutcome.LATE : TrainingOutcome.SUCCEEDED);
+          result.value(), isLate ? TrainingOutcome.LATE : TrainingOutcome.SUCCEEDED);
     } catch (ExecutionException failure) {
       LOGGER.error(
           "{} declines round {}, because its training failed: {}",
@@ -253,7 +248,8 @@ public final class Training implements AutoCloseable {
   }
 
   /** Sets no cutoff, since one patient's work would then decide whether others are summed. */
-  private RoundedUpdate computeTrustedSum(TrainingInput model, long round, Calibration calibration) throws Exception {
+  private RoundedUpdate computeTrustedSum(TrainingInput model, long round, Calibration calibration)
+      throws Exception {
     Settings settings = config.getRoster().getSettings();
     if (!config.getPolicy().trustsTrainerClipping()
         || settings.optimizer() != Optimizer.AVERAGING) {
@@ -262,7 +258,7 @@ public final class Training implements AutoCloseable {
     }
     return Clipping.projectTrustedSum(
         computeUpdate(model, round, TimeBudget.createUnlimited()),
- calibration,
+        calibration,
         settings.clipNorm(),
         config.getSelf().weight());
   }
@@ -270,17 +266,18 @@ public final class Training implements AutoCloseable {
   private <T> TimedResult<T> runTask(Task<T> task, ReleaseSchedule schedule, Duration timeout)
       throws ExecutionException, InterruptedException {
     var value = new AtomicReference<T>();
-    Duration time = TimedTask.run(
-        elapsed -> {
-          trainerLock.acquire();
-          try {
-            value.set(task.run(() -> schedule.trainerCutoff().minus(elapsed.get())));
-          } finally {
-            trainerLock.release();
-          }
-        },
-        timeout,
-        /* excludesCoreWaits= */ plan.sharesCores() && config.getTrainer().isEmpty());
+    Duration time =
+        TimedTask.run(
+            elapsed -> {
+              trainerLock.acquire();
+              try {
+                value.set(task.run(() -> schedule.trainerCutoff().minus(elapsed.get())));
+              } finally {
+                trainerLock.release();
+              }
+            },
+            timeout,
+            /* excludesCoreWaits= */ plan.sharesCores() && config.getTrainer().isEmpty());
     return new TimedResult<>(Objects.requireNonNull(value.get()), time);
   }
 

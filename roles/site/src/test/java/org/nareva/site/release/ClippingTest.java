@@ -29,7 +29,8 @@ class ClippingTest {
     float[] update = createUpdate(dimension);
     double scale = 0.5 * calibration.getGrid() / computeNorm(update);
 
-    long[] rounded = readValues(Clipping.clipUpdate(FloatSource.wrap(update), 1e-3, 0.5), dimension);
+    long[] rounded =
+        readValues(Clipping.clipUpdate(FloatSource.wrap(update), 1e-3, 0.5), dimension);
 
     assertThat(IntStream.range(0, dimension).mapToDouble(i -> rounded[i] - scale * update[i]))
         .noneMatch(error -> Math.abs(error) >= 1);

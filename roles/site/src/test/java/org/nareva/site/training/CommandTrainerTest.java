@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import org.nareva.site.release.RoundedUpdates;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -36,7 +35,6 @@ import org.nareva.documents.RoundSpec;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.Trainer;
 import org.nareva.model.hospital.CalibratedOptimizer;
-import org.nareva.privacy.Release;
 import org.nareva.protocol.RefusedException;
 import org.nareva.records.TimeBudget;
 import org.nareva.site.BubblewrapJvm;
@@ -46,6 +44,7 @@ import org.nareva.site.ledger.TrainingOutcome;
 import org.nareva.site.records.RecordsState;
 import org.nareva.site.records.SnapshotWatcher;
 import org.nareva.site.release.ReleaseSchedule;
+import org.nareva.site.release.RoundedUpdates;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.Safetensors;
 import org.nareva.tensors.TensorLayout;
@@ -368,8 +367,7 @@ class CommandTrainerTest {
     long startMillis = System.currentTimeMillis();
     try (var training = new Training(site, plan)) {
       training.computeRoundedUpdate(
-TrainingInput.wrap(MODEL), 1,
-          ReleaseSchedule.create(Duration.ofSeconds(16), 3));
+          TrainingInput.wrap(MODEL), 1, ReleaseSchedule.create(Duration.ofSeconds(16), 3));
     }
     double cutoffSeconds =
         Double.parseDouble(Files.readString(getTrainerDirectory(site).resolve("round.log")));
@@ -429,15 +427,19 @@ TrainingInput.wrap(MODEL), 1,
         new Training(
             site,
             new TrainingPlan(slowTrainer, MODEL.layout(), duration, /* sharesCores= */ false))) {
-      Training.PatientResult result = training.computePatientSum(TrainingInput.wrap(MODEL), spec, schedule);
+      Training.PatientResult result =
+          training.computePatientSum(TrainingInput.wrap(MODEL), spec, schedule);
 
       assertThat(result.outcome()).isEqualTo(TrainingOutcome.LATE);
-      assertThat(RoundedUpdates.readValues(result.sum(), 3, spec.getCalibration().quantizationStep())[0])
+      assertThat(
+              RoundedUpdates.readValues(result.sum(), 3, spec.getCalibration().quantizationStep())[
+                  0])
           .isEqualTo(100L * spec.getCalibration().getGrid());
       assertThat(training.getDuration()).hasMillis(80);
 
       sum[1] = Float.NaN;
-      assertThatThrownBy(() -> training.computePatientSum(TrainingInput.wrap(MODEL), spec, schedule))
+      assertThatThrownBy(
+              () -> training.computePatientSum(TrainingInput.wrap(MODEL), spec, schedule))
           .isInstanceOf(RefusedException.class);
     }
   }
@@ -454,9 +456,12 @@ TrainingInput.wrap(MODEL), 1,
         new Training(
             site, new TrainingPlan(trainer, MODEL.layout(), duration, /* sharesCores= */ false))) {
       Training.PatientResult result =
-          training.computePatientSum(TrainingInput.wrap(MODEL), spec, ReleaseSchedule.create(duration, 3));
+          training.computePatientSum(
+              TrainingInput.wrap(MODEL), spec, ReleaseSchedule.create(duration, 3));
 
-      assertThat(RoundedUpdates.readValues(result.sum(), 3, spec.getCalibration().quantizationStep())[0])
+      assertThat(
+              RoundedUpdates.readValues(result.sum(), 3, spec.getCalibration().quantizationStep())[
+                  0])
           .isEqualTo(25L * spec.getCalibration().getGrid());
     }
   }

@@ -2,7 +2,6 @@ package org.nareva.bench.history;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import org.nareva.tensors.FloatSource;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -10,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
+import org.nareva.tensors.FloatSource;
 
 /**
  * A random 16-character value that exists only at the sites. Read as little-endian floats it is

@@ -1,8 +1,5 @@
 package org.nareva.bench.history;
 
-import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import org.nareva.site.training.StreamingTrainer;
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -18,9 +15,11 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nareva.bench.history.HistoryEvent.HeaderInfo;
@@ -50,6 +49,7 @@ import org.nareva.protocol.v1.TrialReply;
 import org.nareva.protocol.v1.UploadChunk;
 import org.nareva.records.TimeBudget;
 import org.nareva.site.SiteEvent;
+import org.nareva.site.training.StreamingTrainer;
 import org.nareva.tensors.FloatTensors;
 
 /**

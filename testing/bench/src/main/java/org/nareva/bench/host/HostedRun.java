@@ -224,7 +224,11 @@ final class HostedRun implements AutoCloseable {
     List<String> command =
         new ArrayList<>(
             JvmCommand.create(
-                process.role(), workload.dimension(), process.nodeIds().size(), NodeMain.class, arguments));
+                process.role(),
+                workload.dimension(),
+                process.nodeIds().size(),
+                NodeMain.class,
+                arguments));
     if (process.role() == Role.SITE) {
       command.addAll(command.indexOf("-cp"), SITE_COMPILER_OPTIONS);
       if (workload.hasStreamingTrainer()) {

@@ -14,7 +14,6 @@ import org.nareva.bench.control.ProcessUsage;
 import org.nareva.bench.workload.InvalidWorkloadException;
 import org.nareva.bench.workload.SiteIndex;
 import org.nareva.bench.workload.Workload;
-import org.nareva.config.Role;
 import org.nareva.privacy.Calibration;
 
 /** Refuses the part of a workload that this machine cannot hold, before any process starts. */
@@ -30,9 +29,7 @@ final class ResourceCheck {
   static void requireResources(Workload workload, List<ProcessPlan> plans, Path directory)
       throws IOException {
     double memoryBytes =
-        plans.stream()
-            .mapToDouble(plan -> JVM_BYTES + estimateVectorBytes(plan, workload))
-            .sum();
+        plans.stream().mapToDouble(plan -> JVM_BYTES + estimateVectorBytes(plan, workload)).sum();
     // The MXBean knows a container's limit, and /proc/meminfo what other processes leave.
     long availableMemoryBytes =
         Math.min(

@@ -66,7 +66,8 @@ record MockRound(long number, Scenario scenario, int quantizationStep) {
     int[] values = release.clone();
     var mask = new Mask(MODULUS, getSpecHash().toByteArray());
     mask.apply(values, mask.sampleKey(Keystream.fromSeed(new byte[32], keyLabel)));
-    packing.roundAndPack(values, values.length, release, ByteBuffer.allocate(Integer.BYTES * values.length));
+    packing.roundAndPack(
+        values, values.length, release, ByteBuffer.allocate(Integer.BYTES * values.length));
     return pack(values, packing);
   }
 
