@@ -62,13 +62,13 @@ public final class Packing {
     int size = Math.toIntExact(getPackedSize(count));
     int maxError = modulusSwitch.getMaxError();
     IntBuffer view = createWordView(out);
-    int[] words = new int[wordsPerBlock];
+    int[] words = new int[wordsPerBlock + STREAM_COUNT];
     int[] original = new int[Ring.DEGREE];
     for (int start = 0; start < count; start += Ring.DEGREE) {
       System.arraycopy(residues, start, original, 0, Ring.DEGREE);
       modulusSwitch.switchBlock(residues, start);
       packBlock(residues, start, words);
-      view.put(words);
+      view.put(words, 0, wordsPerBlock);
       modulusSwitch.liftBlock(residues, start);
       if (addErrors(original, residues, start, errorSums, start) > maxError) {
         throw new IllegalStateException("a rounding error exceeds maxError " + maxError);

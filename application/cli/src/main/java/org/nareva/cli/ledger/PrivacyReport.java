@@ -35,12 +35,14 @@ final class PrivacyReport {
   private final Roster roster;
   private final Settings settings;
   private final SitePolicy policy;
+  private final boolean hasOwnTrainer;
   private final Budget budget;
   private final Optional<LedgerSnapshot> ledger;
   private final LifetimeSpend spend;
 
   /** {@code ledger} is empty if the site has none. */
-  PrivacyReport(Roster roster, SitePolicy policy, Optional<LedgerSnapshot> ledger) {
+  PrivacyReport(Roster roster, SitePolicy policy, Optional<LedgerSnapshot> ledger, boolean hasOwnTrainer) {
+ this.hasOwnTrainer = hasOwnTrainer;
     this.roster = roster;
     this.policy = policy;
     this.ledger = ledger;
@@ -222,7 +224,7 @@ final class PrivacyReport {
                 Comparator.comparingInt(Calibration::uploadBits)
                     .thenComparingInt(Calibration::modulus))
             .orElseThrow();
-    SiteResources resources = SiteResources.estimate(settings, widest, releaseCount);
+    SiteResources resources = SiteResources.estimate(settings, widest, releaseCount, hasOwnTrainer);
     Duration period = settings.schedule().period();
     long monthlyCount =
         period.isZero()

@@ -37,7 +37,7 @@ record SiteResources(long uploadSize, long downloadSize, long diskSize, long mem
   private static final long NON_HEAP_SIZE = 200 * MIB;
 
   /** {@code calibration} has the largest uploadBits of any floor. */
-  static SiteResources estimate(Settings settings, Calibration calibration, long releaseCount) {
+  static SiteResources estimate(Settings settings, Calibration calibration, long releaseCount, boolean hasOwnTrainer) {
     Modulus modulus = Modulus.of(calibration.modulus());
     int fullShareCount = Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD;
     long uploadSize =
@@ -47,10 +47,15 @@ record SiteResources(long uploadSize, long downloadSize, long diskSize, long mem
     long modelSize = (long) Float.BYTES * calibration.dimension();
     // The data directory holds the model and the release.
     long diskSize = modelSize + uploadSize + releaseCount * LEDGER_ROW_SIZE + LEDGER_LOG_SIZE;
+    long heapSize = JvmCommand.computeHeapSize(Role.SITE, settings, 1);
+    if (hasOwnTrainer) {
+      diskSize += 4 * modelSize; // The free space that the site requires for the trainer's files.
+      heapSize = JvmCommand.computeStreamingHeapSize(settings.unit(), 1);
+    }
     return new SiteResources(
         uploadSize,
         modelSize + Roster.KEY_HOLDER_COUNT * KEY_OVERHEAD,
         diskSize,
-        JvmCommand.computeHeapSize(Role.SITE, settings, 1) + NON_HEAP_SIZE);
+        heapSize + NON_HEAP_SIZE);
   }
 }
