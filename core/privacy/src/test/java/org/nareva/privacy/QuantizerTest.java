@@ -29,7 +29,7 @@ class QuantizerTest {
     int[] values = {value, belowTie, belowTie + 1, -belowTie, -belowTie - 1};
     int[] expected = Arrays.stream(values).map(each -> divideToNearest(each, step)).toArray();
 
-    quantizeValues(values, step);
+    applyQuantizer(values, step);
     assertThat(values).isEqualTo(expected);
   }
 
@@ -142,7 +142,7 @@ class QuantizerTest {
 
     Distribution quantizeValues(int step) {
       int[] values = IntStream.rangeClosed(min, max).toArray();
-      quantizeValues(values, step);
+      applyQuantizer(values, step);
       var result = new Distribution(values[0], values[values.length - 1]);
       for (int i = 0; i < values.length; i++) {
         result.masses[values[i] - result.min] += masses[i];
@@ -168,7 +168,7 @@ class QuantizerTest {
     }
   }
 
-  private static void quantizeValues(int[] values, int step) {
+  private static void applyQuantizer(int[] values, int step) {
     int[] padded = Arrays.copyOf(values, Ring.getPaddedLength(values.length));
     int[] noise = new int[Ring.DEGREE];
     for (int start = 0; start < padded.length; start += Ring.DEGREE) {
