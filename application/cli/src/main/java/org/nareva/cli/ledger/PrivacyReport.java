@@ -41,8 +41,9 @@ final class PrivacyReport {
   private final LifetimeSpend spend;
 
   /** {@code ledger} is empty if the site has none. */
-  PrivacyReport(Roster roster, SitePolicy policy, Optional<LedgerSnapshot> ledger, boolean hasOwnTrainer) {
- this.hasOwnTrainer = hasOwnTrainer;
+  PrivacyReport(
+      Roster roster, SitePolicy policy, Optional<LedgerSnapshot> ledger, boolean hasOwnTrainer) {
+    this.hasOwnTrainer = hasOwnTrainer;
     this.roster = roster;
     this.policy = policy;
     this.ledger = ledger;

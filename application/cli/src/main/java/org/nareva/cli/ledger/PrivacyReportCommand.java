@@ -30,7 +30,9 @@ final class PrivacyReportCommand implements Callable<Integer> {
     } catch (NoSuchFileException _) {
       ledger = Optional.empty();
     }
-    PrivacyReport report = new PrivacyReport(config.getRoster(), config.getPolicy(), ledger, config.getTrainer().isPresent());
+    PrivacyReport report =
+        new PrivacyReport(
+            config.getRoster(), config.getPolicy(), ledger, config.getTrainer().isPresent());
     spec.commandLine()
         .getOut()
         .println(report.renderPage(config.getSelf(), new KeyProvenance(config), Instant.now()));

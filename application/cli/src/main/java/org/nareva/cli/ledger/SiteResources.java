@@ -37,7 +37,8 @@ record SiteResources(long uploadSize, long downloadSize, long diskSize, long mem
   private static final long NON_HEAP_SIZE = 200 * MIB;
 
   /** {@code calibration} has the largest uploadBits of any floor. */
-  static SiteResources estimate(Settings settings, Calibration calibration, long releaseCount, boolean hasOwnTrainer) {
+  static SiteResources estimate(
+      Settings settings, Calibration calibration, long releaseCount, boolean hasOwnTrainer) {
     Modulus modulus = Modulus.of(calibration.modulus());
     int fullShareCount = Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD;
     long uploadSize =

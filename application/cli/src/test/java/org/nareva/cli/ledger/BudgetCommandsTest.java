@@ -83,7 +83,12 @@ class BudgetCommandsTest {
   @ParameterizedTest
   @CsvSource({"2, 1", "3, 1.0588235294", "10, 1.8", "19, 18", "44, 27"})
   void collusionUsesTheLeastFavorableFloor(int colluderCount, double rhoFactor) {
-    var report = new PrivacyReport(federation.loadOperator().getRoster(), POLICY, Optional.empty(), /* hasOwnTrainer= */ false);
+    var report =
+        new PrivacyReport(
+            federation.loadOperator().getRoster(),
+            POLICY,
+            Optional.empty(),
+            /* hasOwnTrainer= */ false);
     double expected = Accountant.computeEpsilon(rhoFactor * Accountant.computeRho(3, 1e-6), 1e-6);
 
     assertThat(report.computeEpsilonWithColluders(colluderCount)).isCloseTo(expected, within(1e-6));

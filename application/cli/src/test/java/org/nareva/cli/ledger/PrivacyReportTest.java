@@ -147,7 +147,10 @@ class PrivacyReportTest {
     var contents =
         new LedgerContents(site.getSelf().id(), entries, termsByRound, List.of(), doubts, "", 0);
     return new PrivacyReport(
-        site.getRoster(), POLICY, Optional.of(new LedgerSnapshot(contents, 1e-6)), /* hasOwnTrainer= */ false);
+        site.getRoster(),
+        POLICY,
+        Optional.of(new LedgerSnapshot(contents, 1e-6)),
+        /* hasOwnTrainer= */ false);
   }
 
   private String renderPage() {
