@@ -4,11 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The JVM options that select which classes the optimizing compiler, C2, compiles in each role. The
- * other classes stay with C1. A method over its node limit is never offered to C2 again; unlike a
- * compiler directive, that limit needs no file.
+ * The JVM options that keep the optimizing compiler, C2, from code for which it costs more than it
+ * saves. No list can omit one of Nareva's loops: a region selects methods by their counters alone,
+ * and the other roles exclude only libraries and generated code. journal/regional-cost.md has the
+ * gains.
  *
- * <p>The JVM ignores a pattern that matches no class, so {@code CompilerPatternsTest} checks them.
+ * <p>A method over its node limit stays with C1; unlike a compiler directive, that needs no file.
+ * The JVM ignores a pattern that matches no class, so {@code CompilerPatternsTest} checks them.
  */
 final class CompilerOptions {
   private static final String QUIET = "-XX:CompileCommand=quiet";
@@ -38,14 +40,13 @@ final class CompilerOptions {
       List.of(
           "org/nareva/masking/*", "sun/security/provider/SHA*", "sun/security/provider/DigestBase");
 
-  /** The classes that loop over vectors or records. Elsewhere C2 costs more than it saves. */
+  private static final List<String> GENERATED_CLASSES =
+      List.of("org/nareva/protocol/v1/*", "org/nareva/aggregator/v1/*");
+
+  /** Nareva's classes, and the libraries that loop over vectors or records. */
   private static final List<String> SITE_C2_CLASSES =
       List.of(
-          "org/nareva/masking/*",
-          "org/nareva/privacy/*",
-          "org/nareva/tensors/*",
-          "org/nareva/records/*",
-          "org/nareva/model/*",
+          "org/nareva/*",
           "de/siegmar/fastcsv/*",
           "java/lang/FdLibm*",
           "java/lang/String*",
@@ -86,13 +87,6 @@ final class CompilerOptions {
           "jdk/internal/classfile/*",
           "org/apache/*",
           "org/eclipse/*",
-          "org/nareva/aggregator/*",
-          "org/nareva/config/*",
-          "org/nareva/derivation/*",
-          "org/nareva/documents/*",
-          "org/nareva/protocol/*",
-          "org/nareva/replication/*",
-          "org/nareva/transport/*",
           "sun/nio/*",
           "tools/*");
 
@@ -116,22 +110,22 @@ final class CompilerOptions {
 
   static List<String> createForNationalTier() {
     List<String> options = new ArrayList<>(List.of(QUIET));
+    options.addAll(EARLY_C1_OPTIONS);
     NATIONAL_C1_CLASSES.forEach(pattern -> options.add(createNodeLimit(pattern, 1)));
+    GENERATED_CLASSES.forEach(pattern -> options.add(createNodeLimit(pattern, 1)));
     return options;
   }
 
   /** Profiles stay on: the masking code needs them. */
   static List<String> createForSite() {
-    List<String> options = restrictC2(SITE_C2_CLASSES);
+    List<String> options = new ArrayList<>(List.of(QUIET, createNodeLimit("*", 1)));
+    options.addAll(EARLY_C1_OPTIONS);
+    // The last matching pattern applies.
+    SITE_C2_CLASSES.forEach(
+        pattern -> options.add(createNodeLimit(pattern, DEFAULT_C2_NODE_LIMIT)));
+    GENERATED_CLASSES.forEach(pattern -> options.add(createNodeLimit(pattern, 1)));
     SITE_LOOP_METHODS.forEach(
         method -> options.add("-XX:CompileCommand=dontinline,org/nareva/*." + method));
-    return options;
-  }
-
-  /** Returns a mutable list of the options that keep every other class from C2. */
-  private static List<String> restrictC2(List<String> classPatterns) {
-    List<String> options = new ArrayList<>(List.of(QUIET, createNodeLimit("*", 1)));
-    classPatterns.forEach(pattern -> options.add(createNodeLimit(pattern, DEFAULT_C2_NODE_LIMIT)));
     return options;
   }
 
