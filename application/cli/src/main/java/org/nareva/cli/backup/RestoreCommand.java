@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.nareva.cli.common.ProgressBar;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
 import org.nareva.replication.consensus.StaleMarker;
@@ -58,7 +59,9 @@ final class RestoreCommand implements Callable<Integer> {
     boolean omitsLog =
         config.getSelf().role() == Role.NATIONAL && !replica.orElseThrow().hasIntactLog();
     Extraction extraction;
-    try (var _ = DirectoryLock.acquire(data)) {
+    try (var _ = DirectoryLock.acquire(data);
+        var progress = ProgressBar.create(spec.commandLine().getErr())) {
+      repository.setProgressListener(progress);
       DurableFiles.deleteRecursively(data.resolve(STAGING_NAME));
       requireNoData(config);
       extraction = restoreFiles(repository, name, data, replica, omitsLog);
