@@ -5,7 +5,7 @@ import java.util.List;
 
 /**
  * The JVM options that keep the optimizing compiler, C2, from code for which it costs more than it
- * saves. No list can omit one of Nareva's loops: a region selects methods by their counters alone,
+ * saves. No list can omit one of Nareva's loops: regions and key holders select methods by their counters alone,
  * and the other roles exclude only libraries and generated code. journal/regional-cost.md has the
  * gains.
  *
@@ -92,7 +92,8 @@ final class CompilerOptions {
 
   private CompilerOptions() {}
 
-  static List<String> createForRegion() {
+  /** For regions and key holders, whose few loops need no profiles. */
+  static List<String> createWithoutProfiles() {
     List<String> options = new ArrayList<>(List.of(QUIET));
     options.addAll(EARLY_C1_OPTIONS);
     options.addAll(LATE_C2_OPTIONS);

@@ -130,8 +130,8 @@ public final class JvmCommand {
         switch (role) {
           case REGION -> createRegionalOptions(Math.min(coreCount, MAX_REGIONAL_CARRIER_COUNT));
           case NATIONAL -> createNationalOptions(Math.min(coreCount, MAX_NATIONAL_CARRIER_COUNT));
-          // A key holder opens shares with the code that a site seals them with.
-          case SITE, KEY_HOLDER -> createSiteOptions(nodeCount);
+          case SITE -> createSiteOptions(nodeCount, CompilerOptions.createForSite());
+          case KEY_HOLDER -> createSiteOptions(nodeCount, CompilerOptions.createWithoutProfiles());
           case OPERATOR -> List.of();
         });
     return options;
@@ -166,7 +166,7 @@ public final class JvmCommand {
       options.add(TRIM_NATIVE_HEAP);
     }
     options.add(LARGE_NETTY_CHUNKS);
-    options.addAll(CompilerOptions.createForRegion());
+    options.addAll(CompilerOptions.createWithoutProfiles());
     return options;
   }
 
@@ -182,7 +182,7 @@ public final class JvmCommand {
   }
 
   /** journal/site-cost.md has the gain. */
-  private static List<String> createSiteOptions(int siteCount) {
+  private static List<String> createSiteOptions(int siteCount, List<String> compilerOptions) {
     List<String> options = new ArrayList<>();
     if (siteCount == 1) {
       // The serial collector otherwise gives a third of the heap to short-lived objects.
@@ -197,7 +197,7 @@ public final class JvmCommand {
       options.add("-XX:+UseTransparentHugePages");
       options.add("-XX:TrimNativeHeapInterval=60000");
     }
-    options.addAll(CompilerOptions.createForSite());
+    options.addAll(compilerOptions);
     return options;
   }
 

@@ -23,7 +23,12 @@ public record ServerLimits(Set<Role> callerRoles, int maxMessageSize, int maxCal
   private static final int TOTAL_REGIONAL_WINDOW = 32 << 20;
 
   private static final int MIN_REGIONAL_WINDOW = 256 << 10;
-  private static final int MAX_REGIONAL_WINDOW = 512 << 10;
+
+  /**
+   * Fills a link of 100 Mbit/s at that round trip. A failover repeats the window, a queued chunk,
+   * a stored one and the followers' lag, which must stay under 2 MiB.
+   */
+  private static final int MAX_REGIONAL_WINDOW = 896 << 10;
 
   /** Summaries and key shares cross a wide-area link on a round's critical path. */
   private static final int NATIONAL_FLOW_CONTROL_WINDOW = 4 << 20;

@@ -8,7 +8,10 @@ import java.lang.module.ModuleFinder;
 import java.lang.module.ModuleReader;
 import java.lang.module.ModuleReference;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -23,6 +26,8 @@ import org.nareva.config.Role;
  */
 class CompilerPatternsTest {
   private static final Pattern COMMAND = Pattern.compile("-XX:CompileCommand=\\w+,([^.]+)\\.");
+  private static final Pattern NODE_LIMIT =
+      Pattern.compile("-XX:CompileCommand=MaxNodeLimit,([^.]+)\\.\\*,(\\d+)");
   private static final List<String> RESOURCE_NAMES = new ArrayList<>();
 
   @BeforeAll
@@ -38,7 +43,7 @@ class CompilerPatternsTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"SITE", "REGION", "NATIONAL"})
+  @EnumSource(names = {"SITE", "REGION", "NATIONAL", "KEY_HOLDER"})
   void matchesClassWithEveryPattern(Role role) {
     List<String> patterns =
         JvmCommand.create(role, 1000, 1, BenchMain.class, List.of()).stream()
@@ -48,6 +53,21 @@ class CompilerPatternsTest {
     assertThat(patterns).isNotEmpty().allMatch(CompilerPatternsTest::matchesAnyClass);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"SITE", "REGION", "NATIONAL", "KEY_HOLDER"})
+  void keepsOnlyLibrariesAndGeneratedCodeFromC2(Role role) {
+    Set<String> excludedNames = new HashSet<>();
+    for (String option : JvmCommand.create(role, 1000, 1, BenchMain.class, List.of())) {
+      Matcher limit = NODE_LIMIT.matcher(option);
+      if (limit.matches()) {
+        RESOURCE_NAMES.stream()
+            .filter(name -> matchesClass(limit.group(1), name))
+            .forEach(limit.group(2).equals("1") ? excludedNames::add : excludedNames::remove);
+      }
+    }
+    assertThat(excludedNames).noneMatch(name -> name.matches("org/nareva/(?!\\w+/v1/).*"));
+  }
+
   @Test
   void detectsPatternWithoutClass() {
     assertThat(List.of("org/nareva/masking/Vector", "org/nareva/mask/*"))
@@ -55,7 +75,11 @@ class CompilerPatternsTest {
   }
 
   private static boolean matchesAnyClass(String pattern) {
-    String prefix = pattern.endsWith("*") ? pattern.replace("*", "") : pattern + ".class";
-    return RESOURCE_NAMES.stream().anyMatch(name -> name.startsWith(prefix));
+    return RESOURCE_NAMES.stream().anyMatch(name -> matchesClass(pattern, name));
+  }
+
+  private static boolean matchesClass(String pattern, String resourceName) {
+    return resourceName.startsWith(
+        pattern.endsWith("*") ? pattern.replace("*", "") : pattern + ".class");
   }
 }
