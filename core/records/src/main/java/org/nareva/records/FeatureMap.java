@@ -8,8 +8,8 @@ import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.nareva.tensors.Dimensions;
-import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.InvalidTensorFileException;
+import org.nareva.tensors.TensorInfo;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.json.JsonMapper;
@@ -71,14 +71,14 @@ public final class FeatureMap {
     return new FeatureMap(Mode.KNOTS, dimension, schema, knots);
   }
 
-  public static boolean hasKnots(FloatTensors model) {
+  public static boolean hasKnots(TensorInfo model) {
     return model.metadata().containsKey(METADATA_KEY);
   }
 
   /** Returns the map that the weights of {@code model} belong to. */
-  public static FeatureMap fromModel(FloatTensors model, @Nullable RecordSchema schema)
+  public static FeatureMap fromModel(TensorInfo model, @Nullable RecordSchema schema)
       throws InvalidTensorFileException {
-    FeatureMap plain = createLogarithmic(model.values().length, schema);
+    FeatureMap plain = createLogarithmic(model.layout().getValueCount(), schema);
     if (!hasKnots(model)) {
       return plain;
     }

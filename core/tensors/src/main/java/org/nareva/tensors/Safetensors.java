@@ -1,6 +1,7 @@
 package org.nareva.tensors;
 
 import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -9,6 +10,7 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.nareva.masking.Segment;
 import org.nareva.tensors.SafetensorsHeader.Entry;
@@ -128,6 +130,22 @@ public final class Safetensors {
         });
   }
 
+  /** Returns the bytes that precede the values in the output of {@link #writeFloats}. */
+  public static byte[] createFloatHeader(TensorInfo tensors) throws IOException {
+    var output = new ByteArrayOutputStream();
+    SafetensorsHeader.write(output, tensors.layout(), DataType.F32, tensors.metadata());
+    return output.toByteArray();
+  }
+
+  /** Returns the bytes that precede the values in a file with one I8 tensor. */
+  public static byte[] createByteHeader(
+      String name, List<Integer> shape, Map<String, String> metadata) throws IOException {
+    var output = new ByteArrayOutputStream();
+    SafetensorsHeader.write(
+        output, new TensorLayout(List.of(new Tensor(name, shape))), DataType.I8, metadata);
+    return output.toByteArray();
+  }
+
   /** Writes a file with one I32 vector. */
   public static void writeInts(OutputStream output, String name, int[] values) throws IOException {
     writeInts(output, name, IntSource.wrap(values));
@@ -148,7 +166,7 @@ public final class Safetensors {
     }
   }
 
-  private static TensorLayout createFloatLayout(SafetensorsHeader header)
+  static TensorLayout createFloatLayout(SafetensorsHeader header)
       throws InvalidTensorFileException {
     try {
       return new TensorLayout(
@@ -161,8 +179,7 @@ public final class Safetensors {
     }
   }
 
-  private static void decodeFloats(
-      DataType type, ByteBuffer chunk, float[] values, int start, int count) {
+  static void decodeFloats(DataType type, ByteBuffer chunk, float[] values, int start, int count) {
     if (type == DataType.F32) {
       chunk.asFloatBuffer().get(values, start, count);
       return;

@@ -10,7 +10,9 @@ import java.util.function.Predicate;
 import org.nareva.config.Roster;
 import org.nareva.config.Settings;
 import org.nareva.model.Checkpoint;
+import org.nareva.model.ModelDescription;
 import org.nareva.model.ModelDescription.Privacy;
+import org.nareva.model.ModelFile;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.copies.TrainingCopy;
 import org.nareva.model.hospital.RiskCalibration;
@@ -19,9 +21,16 @@ import org.nareva.protocol.v1.Version;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorFile;
+import org.nareva.tensors.TensorInfo;
 
 /** Recomputes the model files that a record names, for signers and auditors. */
 public final class VersionModels {
+  @FunctionalInterface
+  private interface Content {
+    void writeTo(OutputStream output) throws IOException;
+  }
+
   private VersionModels() {}
 
   /** Returns whether {@code version} has the initial model that {@code roster} specifies. */
@@ -29,21 +38,56 @@ public final class VersionModels {
       throws IOException {
     Settings settings = roster.getSettings();
     String expectedHash = settings.initialModelSha256();
-    Checkpoint initial =
-        expectedHash == null
-            ? settings.createBuiltInModel()
-            : ServerOptimizer.createInitial(Safetensors.readFloats(weightsFile));
+    if (expectedHash == null) {
+      return matchesCheckpoint(version, roster, settings.createBuiltInModel(), Privacy.PUBLIC);
+    }
     // A roster names an initial model by its hash without a description.
-    return (expectedHash == null
-            || expectedHash.equals(Hashes.toHex(computeHash(initial.weights()))))
-        && matchesCheckpoint(version, roster, initial, Privacy.PUBLIC);
+    return matchesSuppliedModel(
+        version, roster, weightsFile, hash -> expectedHash.equals(Hashes.toHex(hash)));
   }
 
   /** Returns whether {@code version}'s optimizer state is the initial state of its weights. */
   public static boolean matchesSuppliedModel(Version version, Roster roster, Path weightsFile)
       throws IOException {
-    Checkpoint initial = ServerOptimizer.createInitial(Safetensors.readFloats(weightsFile));
-    return matchesCheckpoint(version, roster, initial, Privacy.PUBLIC);
+    return matchesSuppliedModel(version, roster, weightsFile, _ -> true);
+  }
+
+  private static boolean matchesSuppliedModel(
+      Version version, Roster roster, Path weightsFile, Predicate<ByteString> isExpectedModel)
+      throws IOException {
+    try (TensorFile model = TensorFile.open(weightsFile)) {
+      model.requireFinite();
+      ModelDescription description = ModelDescriptions.create(roster, Privacy.PUBLIC);
+      ByteString undescribedHash =
+          computeHash(output -> ModelFile.writeCanonical(output, model, /* description= */ null));
+      ByteString weightsHash = version.getWeights().getHash();
+      ByteString stateHash = version.getOptimizerState().getHash();
+      return !version.hasDelta()
+          && isExpectedModel.test(undescribedHash)
+          && (weightsHash.equals(undescribedHash)
+              || weightsHash.equals(
+                  computeHash(output -> ModelFile.writeCanonical(output, model, description))))
+          && matchesRiskCalibration(version, ServerOptimizer.inheritInfo(model))
+          && ((SuppliedModel.usesDeltas(roster.getSettings()) && hasEmptyState(version))
+              || stateHash.equals(
+                  computeHash(output -> SuppliedModel.writeWeightsAsState(output, model))));
+    }
+  }
+
+  public static boolean hasEmptyState(Version version) throws IOException {
+    return version
+        .getOptimizerState()
+        .getHash()
+        .equals(computeHash(SuppliedModel::writeEmptyState));
+  }
+
+  /**
+   * Returns whether {@code version} has the model fields that {@link ServerStep#applyDelta}
+   * returned.
+   */
+  public static boolean matchesDeltaStep(Version version, Version derived) {
+    return !version.hasTrainingCopy()
+        && version.toBuilder().mergeFrom(derived).build().equals(version);
   }
 
   /**
@@ -73,14 +117,15 @@ public final class VersionModels {
     FloatTensors described =
         ModelDescriptions.create(roster, privacy).attachTo(checkpoint.weights());
     ByteString weightsHash = version.getWeights().getHash();
-    return (computeHash(described).equals(weightsHash)
+    return !version.hasDelta()
+        && (computeHash(described).equals(weightsHash)
             || computeHash(checkpoint.weights()).equals(weightsHash))
         && matchesRiskCalibration(version, checkpoint.weights())
         && computeHash(checkpoint.optimizerState()).equals(version.getOptimizerState().getHash());
   }
 
   /** Format 1 has no risk_calibration, and a RESTORED record copies its original's. */
-  public static boolean matchesRiskCalibration(Version version, FloatTensors weights) {
+  public static boolean matchesRiskCalibration(Version version, TensorInfo weights) {
     RiskCalibration expected = RiskCalibration.fromWeights(weights);
     boolean isOptional =
         expected == RiskCalibration.UNCALIBRATED
@@ -97,9 +142,12 @@ public final class VersionModels {
   }
 
   private static ByteString computeHash(FloatTensors tensors) throws IOException {
+    return computeHash(output -> Safetensors.writeFloats(output, tensors));
+  }
+
+  private static ByteString computeHash(Content content) throws IOException {
     MessageDigest digest = Hashes.createDigest();
-    Safetensors.writeFloats(
-        new DigestOutputStream(OutputStream.nullOutputStream(), digest), tensors);
+    content.writeTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
     return ByteString.copyFrom(digest.digest());
   }
 }

@@ -44,6 +44,9 @@ public final class Rounds {
     if (round.hasBaseVersion()) {
       view.setBaseVersion(round.getBaseVersion());
     }
+    if (round.hasAssignment()) {
+      view.setAssignment(Assignments.abbreviate(round.getAssignment()));
+    }
     if (round.hasRefusal()) {
       view.setRefusal(round.getRefusal());
     }
@@ -57,8 +60,15 @@ public final class Rounds {
     Optional.ofNullable(state.getHighestHeadersMap().get(childId))
         .ifPresent(result::setHighestHeader);
     for (Child child : state.getRound().getChildrenList()) {
-      if (child.hasRefusal() && child.getId().equals(childId)) {
-        result.setChildRefusal(child.getRefusal());
+      if (child.getId().equals(childId)) {
+        if (child.hasRefusal()) {
+          result.setChildRefusal(child.getRefusal());
+        }
+        if (child.hasAssignment()) {
+          result.setAssignment(child.getAssignment());
+        }
+        result.setNeedsPayload(
+            !child.getAccepted() && Assignments.isRequired(state.getRound(), childId));
       }
     }
     if (state.getVersionsCount() > 0) {
@@ -157,9 +167,13 @@ public final class Rounds {
     return round.getChildren(getChildIndex(round, childId));
   }
 
-  /** Returns whether {@code child} has reserved {@code offer}, under any signature. */
+  /**
+   * Returns whether {@code child} has reserved {@code offer}, under any signature and assignment.
+   */
   public static boolean hasReserved(Child child, Offer offer) {
-    return child.getOffer().equals(offer.toBuilder().clearSignature().build());
+    return child
+        .getOffer()
+        .equals(offer.toBuilder().clearSignature().clearAssignmentNumber().build());
   }
 
   /** Returns whether the child has neither delivered nor dropped out of the round. */
