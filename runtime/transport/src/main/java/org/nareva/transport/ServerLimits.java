@@ -25,8 +25,8 @@ public record ServerLimits(Set<Role> callerRoles, int maxMessageSize, int maxCal
   private static final int MIN_REGIONAL_WINDOW = 256 << 10;
 
   /**
-   * Fills a link of 100 Mbit/s at that round trip. A failover repeats the window, a queued chunk,
-   * a stored one and the followers' lag, which must stay under 2 MiB.
+   * Fills a link of 100 Mbit/s at that round trip. A failover repeats the window, a queued chunk, a
+   * stored one and the followers' lag, which must stay under 2 MiB.
    */
   private static final int MAX_REGIONAL_WINDOW = 896 << 10;
 
