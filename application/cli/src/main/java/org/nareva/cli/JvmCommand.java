@@ -11,7 +11,7 @@ import org.nareva.config.PrivacyUnit;
 import org.nareva.config.Role;
 import org.nareva.config.Settings;
 import org.nareva.records.EncodedRecords;
-import org.nareva.site.SiteProcess;
+import org.nareva.tensors.SegmentPool;
 import org.nareva.transport.EventLoops;
 
 /**
@@ -65,7 +65,10 @@ public final class JvmCommand {
     }
     try {
       NodeConfig config = NodeConfig.load(paths.getFirst());
-      return createOptions(config.getSelf().role(), config.getRoster().getSettings(), paths.size());
+      Settings settings = config.getRoster().getSettings();
+      return paths.size() == 1 && config.getTrainer().isPresent()
+          ? createOptionsWithHeap(Role.SITE, 1, computeStreamingHeapSize(settings.unit(), 1))
+          : createOptions(config.getSelf().role(), settings, paths.size());
     } catch (ConfigException _) {
       return List.of();
     }
@@ -130,8 +133,8 @@ public final class JvmCommand {
         switch (role) {
           case REGION -> createRegionalOptions(Math.min(coreCount, MAX_REGIONAL_CARRIER_COUNT));
           case NATIONAL -> createNationalOptions(Math.min(coreCount, MAX_NATIONAL_CARRIER_COUNT));
-          // A key holder opens shares with the code that a site seals them with.
-          case SITE, KEY_HOLDER -> createSiteOptions(nodeCount);
+          case SITE -> createSiteOptions(nodeCount, CompilerOptions.createForSite());
+          case KEY_HOLDER -> createSiteOptions(nodeCount, CompilerOptions.createWithoutProfiles());
           case OPERATOR -> List.of();
         });
     return options;
@@ -166,7 +169,7 @@ public final class JvmCommand {
       options.add(TRIM_NATIVE_HEAP);
     }
     options.add(LARGE_NETTY_CHUNKS);
-    options.addAll(CompilerOptions.createForRegion());
+    options.addAll(CompilerOptions.createWithoutProfiles());
     return options;
   }
 
@@ -182,7 +185,7 @@ public final class JvmCommand {
   }
 
   /** journal/site-cost.md has the gain. */
-  private static List<String> createSiteOptions(int siteCount) {
+  private static List<String> createSiteOptions(int siteCount, List<String> compilerOptions) {
     List<String> options = new ArrayList<>();
     if (siteCount == 1) {
       // The serial collector otherwise gives a third of the heap to short-lived objects.
@@ -197,7 +200,7 @@ public final class JvmCommand {
       options.add("-XX:+UseTransparentHugePages");
       options.add("-XX:TrimNativeHeapInterval=60000");
     }
-    options.addAll(CompilerOptions.createForSite());
+    options.addAll(compilerOptions);
     return options;
   }
 
@@ -209,6 +212,12 @@ public final class JvmCommand {
   /** A site holds vectors only while it computes, which at most one site for each core does. */
   private static int countBusyNodes(int nodeCount) {
     return Math.min(nodeCount, Runtime.getRuntime().availableProcessors());
+  }
+
+  /** Returns the heap of sites with own trainers, whose vectors stay in files at any dimension. */
+  public static long computeStreamingHeapSize(PrivacyUnit unit, int siteCount) {
+    long threadSize = unit == PrivacyUnit.PATIENT ? 24 * MIB : 2 * MIB;
+    return (224 + 2L * siteCount) * MIB + SegmentPool.THREAD_COUNT * threadSize;
   }
 
   /** Allows the largest accepted CSV file for each busy site, and for one reload beside them. */
@@ -235,10 +244,7 @@ public final class JvmCommand {
   private static long computeHeapSize(Role role, int dimension, int nodeCount) {
     long vectorSize = (long) Integer.BYTES * dimension;
     return switch (role) {
-      case SITE ->
-          (160 + 2L * nodeCount) * MIB
-              + countBusyNodes(nodeCount) * 13L * vectorSize
-              + SiteProcess.computeSecretsSize(nodeCount, dimension);
+      case SITE -> (160 + 2L * nodeCount) * MIB + countBusyNodes(nodeCount) * 13L * vectorSize;
       case REGION -> nodeCount * 104L * MIB;
       case NATIONAL, OPERATOR -> nodeCount * (512 * MIB + 16 * vectorSize);
       case KEY_HOLDER -> nodeCount * 512L * MIB;

@@ -129,9 +129,10 @@ class DiscreteGaussianTest {
   }
 
   private int[] sampleValues(int sigma, int count) {
-    int[] values = new int[count];
-    DiscreteGaussian.of(sigma).fillSamples(values, random);
-    return values;
+    int[] values = new int[Math.ceilDiv(count, 16) * 16];
+    DiscreteGaussian.of(sigma)
+        .fillSamples(values, new int[values.length], new int[values.length], random);
+    return Arrays.copyOf(values, count);
   }
 
   private static double computeChiSquare(int[] samples, int sigma) {

@@ -51,6 +51,7 @@ import org.nareva.keyholder.KeyHolderEvent;
 import org.nareva.keyholder.KeyHolderNode;
 import org.nareva.model.Trainer;
 import org.nareva.privacy.Budget;
+import org.nareva.privacy.Release;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
@@ -363,10 +364,13 @@ final class InProcessFederation implements AutoCloseable {
             event -> {
               if (event instanceof SiteEvent.Delivered) {
                 receiptCount.incrementAndGet();
-              } else if (event instanceof SiteEvent.ReleaseDrawn drawn) {
-                releases
-                    .computeIfAbsent(drawn.round(), _ -> new ConcurrentHashMap<>())
-                    .put(id, drawn.release().clone());
+              } else if (event instanceof SiteEvent.ValuesMasked masked) {
+                int length = Release.getLength(config.getRoster().getSettings().dimension());
+                int[] release =
+                    releases
+                        .computeIfAbsent(masked.round(), _ -> new ConcurrentHashMap<>())
+                        .computeIfAbsent(id, _ -> new int[length]);
+                System.arraycopy(masked.values(), 0, release, masked.start(), masked.count());
               }
             });
     return () -> {

@@ -35,7 +35,6 @@ import org.nareva.documents.RoundSpec;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.Trainer;
 import org.nareva.model.hospital.CalibratedOptimizer;
-import org.nareva.privacy.Release;
 import org.nareva.protocol.RefusedException;
 import org.nareva.records.TimeBudget;
 import org.nareva.site.BubblewrapJvm;
@@ -45,6 +44,7 @@ import org.nareva.site.ledger.TrainingOutcome;
 import org.nareva.site.records.RecordsState;
 import org.nareva.site.records.SnapshotWatcher;
 import org.nareva.site.release.ReleaseSchedule;
+import org.nareva.site.release.RoundedUpdates;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.Safetensors;
 import org.nareva.tensors.TensorLayout;
@@ -134,13 +134,12 @@ class CommandTrainerTest {
             "if [ $NAREVA_ROUND = 1 ]; then (sleep 600; true) & sleep 600; fi; " + COPY_TRAINED);
     TrainingPlan plan = runTrial(site);
     var training = new Training(site, plan);
-    int[] rounded = new int[Release.getLength(3)];
     Thread worker =
         Thread.startVirtualThread(
             new FutureTask<>(
                 () ->
                     training.computeRoundedUpdate(
-                        MODEL, 1, rounded, ReleaseSchedule.create(TIMEOUT, 3))));
+                        TrainingInput.wrap(MODEL), 1, ReleaseSchedule.create(TIMEOUT, 3))));
     waitUntil(() -> listSleepingProcesses().size() == 2);
     List<ProcessHandle> processes = listSleepingProcesses();
     worker.interrupt();
@@ -344,11 +343,12 @@ class CommandTrainerTest {
             SiteNode.createTrainer(site), calibrated.layout(), TIMEOUT, /* sharesCores= */ false);
 
     try (var training = new Training(site, plan)) {
-      assertThatThrownBy(() -> training.readModel(code.resolve("calibrated"), new float[3]))
+      assertThatThrownBy(() -> training.openModel(code.resolve("calibrated"), () -> new float[3]))
           .isInstanceOf(RefusedException.class)
           .hasMessageContainingAll("nareva model publish", "model.optimizer", "remove [trainer]");
-      assertThat(training.readModel(code.resolve("supplied"), new float[3]).values())
-          .isEqualTo(calibrated.values());
+      try (TrainingInput model = training.openModel(code.resolve("supplied"), () -> new float[3])) {
+        assertThat(model.loadTensors().values()).isEqualTo(calibrated.values());
+      }
     }
   }
 
@@ -367,10 +367,7 @@ class CommandTrainerTest {
     long startMillis = System.currentTimeMillis();
     try (var training = new Training(site, plan)) {
       training.computeRoundedUpdate(
-          MODEL,
-          1,
-          new int[Release.getLength(3)],
-          ReleaseSchedule.create(Duration.ofSeconds(16), 3));
+          TrainingInput.wrap(MODEL), 1, ReleaseSchedule.create(Duration.ofSeconds(16), 3));
     }
     double cutoffSeconds =
         Double.parseDouble(Files.readString(getTrainerDirectory(site).resolve("round.log")));
@@ -426,20 +423,23 @@ class CommandTrainerTest {
           Thread.sleep(duration);
           return sum;
         };
-    int[] remainders = new int[Release.getLength(3)];
     try (var training =
         new Training(
             site,
             new TrainingPlan(slowTrainer, MODEL.layout(), duration, /* sharesCores= */ false))) {
-      Training.PatientResult result = training.computePatientSum(MODEL, spec, remainders, schedule);
+      Training.PatientResult result =
+          training.computePatientSum(TrainingInput.wrap(MODEL), spec, schedule);
 
       assertThat(result.outcome()).isEqualTo(TrainingOutcome.LATE);
-      assertThat(result.quotients()[0] * spec.getCalibration().quantizationStep() + remainders[0])
-          .isEqualTo(100 * spec.getCalibration().getGrid());
+      assertThat(
+              RoundedUpdates.readValues(result.sum(), 3, spec.getCalibration().quantizationStep())[
+                  0])
+          .isEqualTo(100L * spec.getCalibration().getGrid());
       assertThat(training.getDuration()).hasMillis(80);
 
       sum[1] = Float.NaN;
-      assertThatThrownBy(() -> training.computePatientSum(MODEL, spec, remainders, schedule))
+      assertThatThrownBy(
+              () -> training.computePatientSum(TrainingInput.wrap(MODEL), spec, schedule))
           .isInstanceOf(RefusedException.class);
     }
   }
@@ -452,15 +452,17 @@ class CommandTrainerTest {
     RoundSpec spec = RoundSpec.createForWarmUp(site.getRoster(), 3);
     Duration duration = Duration.ofMinutes(1);
     Trainer trainer = (_, _) -> new float[] {30, 0, 0};
-    int[] remainders = new int[Release.getLength(3)];
     try (var training =
         new Training(
             site, new TrainingPlan(trainer, MODEL.layout(), duration, /* sharesCores= */ false))) {
       Training.PatientResult result =
-          training.computePatientSum(MODEL, spec, remainders, ReleaseSchedule.create(duration, 3));
+          training.computePatientSum(
+              TrainingInput.wrap(MODEL), spec, ReleaseSchedule.create(duration, 3));
 
-      assertThat(result.quotients()[0] * spec.getCalibration().quantizationStep() + remainders[0])
-          .isEqualTo(25 * spec.getCalibration().getGrid());
+      assertThat(
+              RoundedUpdates.readValues(result.sum(), 3, spec.getCalibration().quantizationStep())[
+                  0])
+          .isEqualTo(25L * spec.getCalibration().getGrid());
     }
   }
 
