@@ -42,6 +42,7 @@ final class Group {
   private @Nullable Leader leader;
   private long openedAtMillis;
   private int term;
+  private int commitsUntilLoss;
   private long outageStartMillis;
   private long stoppedUntilMillis;
   private long detachedUntilMillis;
@@ -91,8 +92,13 @@ final class Group {
     return isConnected() ? 0 : scheduler.getNowMillis() - outageStartMillis;
   }
 
+  /** Starts an endless outage soon after {@code commitCount} further commits. */
+  void scheduleLoss(int commitCount) {
+    commitsUntilLoss = commitCount;
+  }
+
   /** Stops every replica, or else only cuts the group off from the national tier. */
-  void startOutage(boolean isStopped, long durationMillis) {
+  private void startOutage(boolean isStopped, long durationMillis) {
     scheduler.traceEvent(
         "%s is %s for %d ms", id, isStopped ? "stopped" : "detached", durationMillis);
     outageStartMillis = scheduler.getNowMillis() - getOutageAgeMillis();
@@ -182,6 +188,11 @@ final class Group {
 
   /** The few moments between a seal and its summary's acceptance get many opportunities. */
   private void injectOutage(Command command) {
+    if (--commitsUntilLoss == 0) {
+      scheduler.scheduleEvent(
+          scheduler.random.nextInt(100),
+          () -> startOutage(scheduler.random.nextBoolean(), Integer.MAX_VALUE));
+    }
     int opportunityCount = tier == Tier.NATIONAL ? 0 : command.hasSeal() ? 20 : 1;
     for (Fault fault : List.of(Fault.STOP_REGION, Fault.DETACH_REGION)) {
       if (IntStream.range(0, opportunityCount).anyMatch(_ -> scheduler.injectFault(fault, id))) {

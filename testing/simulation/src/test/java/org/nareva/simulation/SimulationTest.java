@@ -121,10 +121,12 @@ class SimulationTest {
   }
 
   private static List<Federation> createFederations(Path directory) {
-    return List.of(
-        new Federation(directory.resolve("one-region"), List.of(10)),
-        new Federation(directory.resolve("two-regions"), List.of(10, 8)),
-        new Federation(directory.resolve("standbys"), List.of(10, 9, 8), /* hasStandbys= */ true));
+    var oneRegion = new Federation(directory.resolve("one-region"), List.of(10));
+    var twoRegions = new Federation(directory.resolve("two-regions"), List.of(10, 8));
+    // Its schedules take several times as long.
+    var standbys =
+        new Federation(directory.resolve("standbys"), List.of(10, 9, 8), /* hasStandbys= */ true);
+    return List.of(oneRegion, twoRegions, standbys, twoRegions, oneRegion, twoRegions, oneRegion, twoRegions);
   }
 
   private static Outcome runSchedule(

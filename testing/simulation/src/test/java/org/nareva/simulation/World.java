@@ -17,6 +17,9 @@ final class World {
   /** The time that a federation has to save a new round once the faults stop. */
   private static final int RECOVERY_MILLIS = 6 * Federation.PERIOD_MILLIS;
 
+  /** A grant, a reservation and an acceptance for each site, and the round's own steps. */
+  private static final int MAX_COMMITS_PER_ROUND = 32;
+
   final Scheduler scheduler;
   final Federation federation;
   final Roster roster;
@@ -74,9 +77,7 @@ final class World {
     List<Group> groups = new ArrayList<>(regions.values());
     Collections.shuffle(groups, scheduler.random);
     for (Group group : groups.subList(0, scheduler.random.nextInt(1, groups.size()))) {
-      boolean isStopped = scheduler.random.nextBoolean();
-      scheduler.scheduleEvent(
-          scheduler.random.nextInt(1500), () -> group.startOutage(isStopped, Integer.MAX_VALUE));
+      group.scheduleLoss(scheduler.random.nextInt(1, MAX_COMMITS_PER_ROUND));
     }
     scheduler.runUntil(endMillis, () -> national.getState().getRound().getNumber() > round);
     scheduler.checkRule(
