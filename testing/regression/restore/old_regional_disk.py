@@ -60,12 +60,8 @@ def run_test(arguments, work_directory):
     old_version = federation.pause_training()
     old_term = get_term(federation)
     restart_region(federation, copies_disks=not arguments.control, deletes_data=True)
-    for _ in range(6):  # A split vote can give either log a higher term.
-        term = get_term(federation)
-        if term == old_term:
-            break
-        restart_region(federation, copies_disks=False, deletes_data=term > old_term)
-    require_condition(get_term(federation) == old_term, f"the rebuilt region did not reach term {old_term}")
+    # A rebuilt region gets a new epoch, so it can no longer repeat the old disk's term.
+    require_condition(get_term(federation) > old_term, f"the rebuilt region did not pass term {old_term}")
     if arguments.control:
         restart_region(federation, copies_disks=True, deletes_data=False)
     served_version = train_versions(federation, 3)
