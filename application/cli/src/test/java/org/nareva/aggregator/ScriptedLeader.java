@@ -2,10 +2,12 @@ package org.nareva.aggregator;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.reflect.Field;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.signing.SummarySignatures;
@@ -27,6 +29,7 @@ import org.nareva.documents.PayloadFormat;
 import org.nareva.documents.PayloadKind;
 import org.nareva.documents.RoundSpec;
 import org.nareva.masking.Fingerprint;
+import org.nareva.model.ModelFile;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Offer;
@@ -36,7 +39,6 @@ import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.IntSource;
 import org.nareva.tensors.IntStore;
 import org.nareva.tensors.Safetensors;
-import org.nareva.tensors.TensorLayout;
 
 /** Commits a test's commands through a running national leader, with that leader's keys. */
 public final class ScriptedLeader {
@@ -147,12 +149,14 @@ public final class ScriptedLeader {
     GroupState state = getState();
     float[] weights = new float[replica.getRoster().getSettings().dimension()];
     weights[1] = state.getVersionsCount();
+    Path file = replica.config.getDataDirectory().resolveSibling("supplied.safetensors");
+    try (OutputStream output = Files.newOutputStream(file)) {
+      ModelFile.write(output, weights);
+    }
     var writer = new VersionWriter(replica);
     Version.Builder version =
         writer
-            .putSupplied(
-                new FloatTensors(
-                    TensorLayout.ofVector("weights", weights.length), weights, Map.of()))
+            .putSupplied(file)
             .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
             .setOrigin(Version.Origin.SUPPLIED)
             .setOperatorId(operator.getId())

@@ -166,7 +166,7 @@ class ReplayDeterminismTest {
         List<Header> headers =
             roster.getSites().stream().map(site -> header.setSiteId(site.id()).build()).toList();
         checkpoint =
-            ServerStep.create(roster, spec, aggregate, headers)
+            ServerStep.create(roster, spec, IntSource.wrap(aggregate), headers)
                 .apply(checkpoint.optimizerState())
                 .withDescription(ModelDescriptions.create(roster, Privacy.NOISED));
         Safetensors.writeInts(output, "aggregate", aggregate);

@@ -20,6 +20,7 @@ import org.nareva.config.SitePolicy;
 import org.nareva.documents.RoundKeys;
 import org.nareva.documents.ShareSealing;
 import org.nareva.documents.SiteHeader;
+import org.nareva.documents.Versions;
 import org.nareva.masking.Keystream;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.Hashes;
@@ -74,7 +75,9 @@ class SiteStateMachineTest {
     view =
         withBaseVersion(
             federation.signVersion(Version.newBuilder().setWeights(other).setTrainingCopy(model)));
-    assertThat(decideAction()).isEqualTo(new SiteAction.Download(model, other));
+    assertThat(decideAction())
+        .isEqualTo(
+            new SiteAction.Download(model, Versions.parse(view.getBaseVersion().getRecord())));
 
     view = withBaseVersion(federation.signVersion(Version.newBuilder().setWeights(other)));
     assertDeclined(Reason.INVALID_MODEL);

@@ -6,9 +6,11 @@ import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.nareva.config.ConfigException;
+import org.nareva.config.InitialModel;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.RecordsConfig;
 import org.nareva.config.Settings;
@@ -240,9 +242,10 @@ public final class TrainerTrial {
     int dimension = config.getRoster().getSettings().dimension();
     Path file = config.getTrainer().map(TrainerConfig::trialModel).orElse(null);
     if (file == null) {
-      return config
-          .readInitialModel()
-          .orElseGet(() -> ModelFile.createTensors(new float[dimension]));
+      Optional<InitialModel> initial = config.readInitialModel();
+      return initial.isPresent()
+          ? initial.get().readValues()
+          : ModelFile.createTensors(new float[dimension]);
     }
     FloatTensors model = ModelFile.readFinite(file);
     if (model.values().length != dimension) {
