@@ -42,7 +42,11 @@ public record Settings(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
         boolean wideSums) {
 
-  public static final int MAX_DIMENSION = 400_000_000;
+  public static final int MAX_DIMENSION = 1_000_000_000;
+
+  /** The built-in optimizers hold arrays, and the patient unit's proof bounds its rounding. */
+  private static final int MAX_BUILT_IN_OR_PATIENT_DIMENSION = 400_000_000;
+
   public static final Budget DEFAULT_BUDGET = new Budget(3, 1e-6, 2160);
   public static final double DEFAULT_FLOOR_FRACTION = 2.0 / 3;
   public static final double DEFAULT_CLIP_NORM = 0.3;
@@ -70,6 +74,11 @@ public record Settings(
         optimizer != Optimizer.CALIBRATED || initialModelSha256 == null,
         "model.optimizer must be \"averaging\" when model.initial is set");
     unit = Objects.requireNonNullElse(unit, PrivacyUnit.HOSPITAL);
+    ConfigException.require(
+        dimension <= MAX_BUILT_IN_OR_PATIENT_DIMENSION
+            || (initialModelSha256 != null && unit == PrivacyUnit.HOSPITAL),
+        "a dimension above %d needs model.initial and privacy.unit \"hospital\"",
+        MAX_BUILT_IN_OR_PATIENT_DIMENSION);
     ConfigException.require(
         !wideSums || unit == PrivacyUnit.PATIENT,
         "privacy.wide_sums needs privacy.unit \"patient\"");

@@ -18,9 +18,7 @@ import org.nareva.audit.PublishedHistory.DownloadedVersion;
 import org.nareva.audit.ViolationException.Rule;
 import org.nareva.client.ModelReader;
 import org.nareva.client.ModelReader.PublishedVersion;
-import org.nareva.config.Optimizer;
 import org.nareva.config.Roster;
-import org.nareva.config.Settings;
 import org.nareva.protocol.Hashes;
 import org.nareva.storage.ProgressListener;
 import org.nareva.storage.TaskFailures;
@@ -268,24 +266,10 @@ public final class Auditor {
         servedHash);
   }
 
-  /**
-   * A verification holds two vectors, or six with a Nesterov state; the window uses at most half of
-   * the heap.
-   */
+  /** A step on files needs no heap, and its window only overlaps the next version's download. */
   private int computeWindowSize() {
-    Runtime runtime = Runtime.getRuntime();
-    Settings settings = options.roster().getSettings();
-    long vectorSize =
-        (long) Integer.BYTES
-            * settings.dimension()
-            * (settings.optimizer() == Optimizer.NEWTON ? 3 : 1);
-    long affordableCount = runtime.maxMemory() / (5 * vectorSize);
-    if (affordableCount < 1) {
-      throw new IllegalArgumentException(
-          "this model needs a larger heap; set NAREVA_JAVA_OPTS=-Xmx%dg"
-              .formatted(Math.ceilDiv(5 * vectorSize, 1L << 30)));
-    }
-    return (int)
-        Math.min(affordableCount, Math.min(runtime.availableProcessors() + 1, MAX_WINDOW_SIZE));
+    long affordableCount = VersionVerifier.countAffordableSteps(options.roster().getSettings());
+    int limit = Math.min(Runtime.getRuntime().availableProcessors() + 1, MAX_WINDOW_SIZE);
+    return affordableCount == 0 ? 2 : (int) Math.min(affordableCount, limit);
   }
 }

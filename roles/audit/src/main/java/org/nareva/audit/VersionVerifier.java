@@ -2,6 +2,8 @@ package org.nareva.audit;
 
 import static org.nareva.audit.ViolationException.require;
 
+import org.nareva.config.Optimizer;
+import org.nareva.config.Settings;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
@@ -69,6 +71,9 @@ final class VersionVerifier {
 
   VerifiedVersion verifyInitial() throws IOException {
     verifyLink(ByteString.EMPTY, 1);
+    if (suppliedRoster.getSettings().initialModelSha256() == null) {
+      requireHeapForStep(suppliedRoster.getSettings());
+    }
     if (published.isLost()) {
       return createResult(Kind.LOST, suppliedRoster, List.of());
     }
@@ -242,8 +247,28 @@ final class VersionVerifier {
         history.getFile(versionNumber, Artifact.OPTIMIZER_STATE));
   }
 
+  /** Returns how many steps fit into the heap at once, unless they work on files. */
+  static long countAffordableSteps(Settings settings) {
+    return Runtime.getRuntime().maxMemory() / computeStepSize(settings);
+  }
+
+  /** A step holds two vectors, or six with a Nesterov state, in at most half of the heap. */
+  private static long computeStepSize(Settings settings) {
+    int vectorCount = settings.optimizer() == Optimizer.NEWTON ? 15 : 5;
+    return (long) vectorCount * Float.BYTES * settings.dimension();
+  }
+
+  private static void requireHeapForStep(Settings settings) {
+    if (countAffordableSteps(settings) == 0) {
+      throw new IllegalArgumentException(
+          "this model needs a larger heap; set NAREVA_JAVA_OPTS=-Xmx%dg"
+              .formatted(Math.ceilDiv(computeStepSize(settings), 1L << 30)));
+    }
+  }
+
   private void verifyStep(ServerStep step, Roster roster, Optional<FloatTensors> state)
       throws IOException {
+    requireHeapForStep(roster.getSettings());
     Checkpoint checkpoint =
         runCheck(
             Rule.MODEL,
@@ -299,6 +324,9 @@ final class VersionVerifier {
   }
 
   private void verifyRecord() throws IOException {
+    if (version.hasTrainingCopy() || version.getFormatVersion() == 1) {
+      requireHeapForStep(suppliedRoster.getSettings());
+    }
     require(
         OperatorApprovals.hasValidApprovedVersion(version),
         number,

@@ -78,7 +78,7 @@ public final class Channels {
             .proxyDetector(proxy)
             .disableServiceConfigLookUp()
             .disableRetry()
-            .flowControlWindow(ServerLimits.FLOW_CONTROL_WINDOW)
+            .flowControlWindow(ServerLimits.getClientWindow(config.getSelf(), target))
             .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
             .keepAliveTimeout(KEEPALIVE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
             .keepAliveWithoutCalls(true)

@@ -13,8 +13,10 @@ public record ServerLimits(Set<Role> callerRoles, int maxMessageSize, int maxCal
   /** The most payload bytes in one message of an upload. */
   public static final int MAX_UPLOAD_CHUNK_SIZE = 256 << 10;
 
-  /** Unread bytes that a client buffers for one call. */
-  static final int FLOW_CONTROL_WINDOW = 1 << 20;
+  private static final int CLIENT_WINDOW = 1 << 20;
+
+  /** A version waits for a region's download of its aggregate: 200 MB/s at a round trip of 20 ms. */
+  private static final int REGIONAL_CLIENT_WINDOW = 8 << 20;
 
   /**
    * A region buffers a window for each upload that waits for a disk or a follower. Its sites share
@@ -39,6 +41,13 @@ public record ServerLimits(Set<Role> callerRoles, int maxMessageSize, int maxCal
     }
     int siteCount = Math.max(1, config.getRoster().getSites(self.group()).size());
     return Math.clamp(TOTAL_REGIONAL_WINDOW / siteCount, MIN_REGIONAL_WINDOW, MAX_REGIONAL_WINDOW);
+  }
+
+  /** Returns the unread bytes that {@code client} buffers for one call to {@code server}. */
+  static int getClientWindow(Member client, Member server) {
+    return client.role() == Role.REGION && server.role() == Role.NATIONAL
+        ? REGIONAL_CLIENT_WINDOW
+        : CLIENT_WINDOW;
   }
 
   static ServerLimits getForRole(Role role) {

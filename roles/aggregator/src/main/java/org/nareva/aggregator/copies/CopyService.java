@@ -2,6 +2,7 @@ package org.nareva.aggregator.copies;
 
 import static org.nareva.aggregator.rpc.MethodBinder.sendReply;
 
+import org.nareva.protocol.v1.BlobRef;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import org.nareva.aggregator.group.LocalReplica;
@@ -42,6 +43,17 @@ public final class CopyService extends CopiesGrpc.CopiesImplBase {
         response,
         () -> {
           copier.copyVersion(request.getRecord());
+          return CopyVersionReply.getDefaultInstance();
+        });
+  }
+
+  @Override
+  public void prefetchFile(BlobRef file, StreamObserver<CopyVersionReply> response) {
+    requireNationalAtLeader();
+    sendReply(
+        response,
+        () -> {
+          copier.startPrefetch(file);
           return CopyVersionReply.getDefaultInstance();
         });
   }

@@ -1,5 +1,7 @@
 package org.nareva.aggregator.copies;
 
+import org.nareva.client.Blobs;
+import org.nareva.protocol.v1.BlobRef;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -113,6 +115,19 @@ public final class RegionUpdates {
     } finally {
       threads.forEach(Thread::interrupt);
     }
+  }
+
+  /**
+   * Lets the regions of version {@code number} download one of its input files during the server
+   * step. Returns at once. {@link #copyVersion} repeats whatever fails.
+   */
+  public void offerFile(int number, BlobRef file) {
+    replica.applied.offeredFiles.add(Blobs.toId(file));
+    FileRetention.orderRegions(replica.getRoster().getRegionIds(), number).stream()
+        .limit(FileRetention.COPY_COUNT)
+        .forEach(id -> {
+          var _ = Futures.startTask(() -> regions.getClient(id).callLeader(CopiesGrpc.getPrefetchFileMethod(), file, PROBE_TIMEOUT));
+        });
   }
 
   private void requestCopy(

@@ -1,5 +1,7 @@
 package org.nareva.aggregator.copies;
 
+import java.util.concurrent.Semaphore;
+import org.nareva.aggregator.transfers.Downloads;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -16,7 +18,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.group.LocalReplica;
@@ -58,6 +59,10 @@ public final class VersionFileCopier {
   private static final Duration CHECK_IN_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
+  private interface Copy {
+    void run() throws IOException, InterruptedException;
+  }
+
   private final LocalReplica replica;
   private final GroupClient national;
   private final Supplier<RoundView> nationalView;
@@ -68,8 +73,8 @@ public final class VersionFileCopier {
   /** The national tier may ask this region for a file that this region asks it for. */
   private final Set<BlobRef> repairingFiles = ConcurrentHashMap.newKeySet();
 
-  /** A member may have two streams for rounds, and the model's download needs one. */
-  private final Lock roundStreamLock = new ReentrantLock();
+  /** The model's download needs one of the streams. */
+  private final Semaphore roundStreams = new Semaphore(Downloads.MAX_ROUND_STREAMS_PER_REGIONAL_REPLICA - 1);
 
   /** While a version waits for a copy, no download is throttled. */
   private final AtomicInteger requestedCopyCount = new AtomicInteger();
@@ -90,17 +95,7 @@ public final class VersionFileCopier {
   public void copyVersion(ByteString record) throws IOException, InterruptedException {
     List<Future<?>> copies = new ArrayList<>();
     for (BlobRef file : StoredFiles.listUnderivedFiles(record)) {
-      copies.add(
-          Futures.startTask(
-              () -> {
-                requestedCopyCount.incrementAndGet();
-                try {
-                  copyFile(file, /* isRequested= */ true);
-                } finally {
-                  requestedCopyCount.decrementAndGet();
-                }
-                return file;
-              }));
+      copies.add(startRequested(() -> copyFile(file, /* isRequested= */ true)));
     }
     try {
       for (Future<?> copy : copies) {
@@ -109,6 +104,40 @@ public final class VersionFileCopier {
     } catch (UnavailableException e) {
       throw new RefusedException(Reason.BUSY, String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Stores {@code file} without listing it. After a failure, {@link #copyVersion} resumes it. */
+  void startPrefetch(BlobRef file) {
+    BlobId id = Blobs.toId(file);
+    var _ =
+        startRequested(
+            () -> {
+              Lock lock = fileLocks.get(file);
+              lock.lockInterruptibly();
+              try {
+                if (!replica.getPayloads().contains(id)) {
+                  try (PayloadWriter writer = replica.getPayloads().openWriter(id)) {
+                    downloadForRound(file, writer);
+                    writer.finish();
+                  }
+                }
+              } finally {
+                lock.unlock();
+              }
+            });
+  }
+
+  private Future<?> startRequested(Copy copy) {
+    return Futures.startTask(
+        () -> {
+          requestedCopyCount.incrementAndGet();
+          try {
+            copy.run();
+          } finally {
+            requestedCopyCount.decrementAndGet();
+          }
+          return copy;
+        });
   }
 
   /**
@@ -253,11 +282,11 @@ public final class VersionFileCopier {
   /** A publication waits for this file, so it must not share the readers' quota. */
   private void downloadForRound(BlobRef file, PayloadWriter writer)
       throws IOException, InterruptedException {
-    roundStreamLock.lockInterruptibly();
+    roundStreams.acquire();
     try {
       national.download(file, writer.getOffset(), chunk -> writeChunk(writer, chunk));
     } finally {
-      roundStreamLock.unlock();
+      roundStreams.release();
     }
   }
 

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.group;
 
+import java.util.concurrent.ConcurrentHashMap;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.HashSet;
@@ -46,6 +47,9 @@ public final class AppliedState implements ReplicatedState {
 
   /** Raised only when the round, its phase, the rosters or the leadership changes. */
   public final Signal viewChanged = new Signal();
+
+  /** The input files that this leader has stored for the version that it is about to commit. */
+  public final Set<BlobId> offeredFiles = ConcurrentHashMap.newKeySet();
 
   public final FileIndex files = new FileIndex();
 

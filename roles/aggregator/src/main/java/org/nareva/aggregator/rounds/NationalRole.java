@@ -136,7 +136,7 @@ public final class NationalRole implements TierRole {
     publisher = new ModelPublisher(replica, certifier, deriver);
     shareRelay = new ShareRelay(replica, keyHolders);
     versionPublisher =
-        new VersionPublisher(replica, keyHolders, shareRelay, versionWriter, deriver);
+        new VersionPublisher(replica, keyHolders, shareRelay, versionWriter, deriver, regionUpdates);
     versions = new NationalVersions(replica, signatures, checkpoints);
   }
 

@@ -31,6 +31,9 @@ import org.nareva.transport.Refusals;
  * readers have separate quotas.
  */
 public final class Downloads {
+  /** At the national tier: the model, and a version's four input files at once. */
+  public static final int MAX_ROUND_STREAMS_PER_REGIONAL_REPLICA = 5;
+
   private static final int MAX_ROUND_STREAMS = 192;
   private static final int MAX_ROUND_STREAMS_PER_MEMBER = 2;
   private static final int MAX_READER_STREAMS = 128;
@@ -40,8 +43,7 @@ public final class Downloads {
   private final LocalReplica replica;
   private final FileSource readerFiles;
   private final ArrayPool arrays = new ArrayPool(CHUNK_SIZE);
-  private final StreamQuota<Stream> roundQuota =
-      new StreamQuota<>(MAX_ROUND_STREAMS_PER_MEMBER, MAX_ROUND_STREAMS, Stream::getIdleTime);
+  private final StreamQuota<Stream> roundQuota;
   private final StreamQuota<Stream> readerQuota =
       new StreamQuota<>(MAX_READER_STREAMS_PER_MEMBER, MAX_READER_STREAMS, Stream::getIdleTime);
   private final Map<String, Semaphore> readerPermits = new ConcurrentHashMap<>();
@@ -52,6 +54,11 @@ public final class Downloads {
   public Downloads(LocalReplica replica, FileSource readerFiles) {
     this.replica = replica;
     this.readerFiles = readerFiles;
+    roundQuota =
+        new StreamQuota<>(
+            replica.tier == Tier.NATIONAL ? MAX_ROUND_STREAMS_PER_REGIONAL_REPLICA : MAX_ROUND_STREAMS_PER_MEMBER,
+            MAX_ROUND_STREAMS,
+            Stream::getIdleTime);
   }
 
   /** Starts a download. {@code onProgress} runs after each chunk. */
@@ -107,7 +114,9 @@ public final class Downloads {
 
   private FileLease leaseRoundFile(String callerId, BlobId id, long offset)
       throws IOException, InterruptedException {
-    requirePublished(replica, id);
+    if (!replica.applied.offeredFiles.contains(id)) {
+      requirePublished(replica, id);
+    }
     if (replica.applied.files.findDerivingVersion(id).isPresent()) {
       return readerFiles.leaseFile(Blobs.toRef(id));
     }

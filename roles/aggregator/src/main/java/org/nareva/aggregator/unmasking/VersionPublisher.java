@@ -1,5 +1,6 @@
 package org.nareva.aggregator.unmasking;
 
+import org.nareva.aggregator.copies.RegionUpdates;
 import java.io.IOException;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.state.Commands;
@@ -23,13 +24,15 @@ public final class VersionPublisher {
   private final ShareRelay shareRelay;
   private final VersionWriter versionWriter;
   private final VersionDeriver deriver;
+  private final RegionUpdates regions;
 
   public VersionPublisher(
       LocalReplica replica,
       KeyHolders keyHolders,
       ShareRelay shareRelay,
       VersionWriter versionWriter,
-      VersionDeriver deriver) {
+      VersionDeriver deriver, RegionUpdates regions) {
+    this.regions = regions;
     this.replica = replica;
     this.keyHolders = keyHolders;
     this.shareRelay = shareRelay;
@@ -72,7 +75,10 @@ public final class VersionPublisher {
     }
     long vectorSize = (long) Float.BYTES * replica.getRoster().getSettings().dimension();
     try (var _ = replica.work.startOperation(SAVE_VECTOR_COUNT * vectorSize)) {
-      versionWriter.saveNext(state, outcome, aggregate, deriver);
+      var unmasked = new VersionDeriver.Unmasked(aggregate, file -> regions.offerFile(state.getVersionsCount(), file));
+      versionWriter.saveNext(state, outcome, unmasked, deriver);
+    } finally {
+      replica.applied.offeredFiles.clear();
     }
   }
 }

@@ -2,6 +2,7 @@ package org.nareva.aggregator.versions;
 
 import static org.nareva.aggregator.versions.VersionFiles.THREADS;
 
+import java.util.function.Consumer;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -57,6 +58,13 @@ import org.nareva.tensors.ScratchInts;
 public final class VersionDeriver {
   private static final int MAX_CACHED_VERSION_COUNT = 4;
 
+  /**
+   * A leader's result of {@link #unmaskTotal}.
+   *
+   * @param inputListener receives each input file as soon as it is stored
+   */
+  public record Unmasked(IntSource aggregate, Consumer<BlobRef> inputListener) {}
+
   /** With the group's state, these determine a version. */
   private record Key(Version position, KeySum keySum) {}
 
@@ -107,8 +115,8 @@ public final class VersionDeriver {
     return deriveVersion(state, keySum, null);
   }
 
-  /** {@code aggregate} is null unless it is the result of {@link #unmaskTotal}. */
-  public Version deriveVersion(GroupState state, KeySum keySum, @Nullable IntSource aggregate)
+  /** Without {@code unmasked}, unmasks the total with {@code keySum}. */
+  public Version deriveVersion(GroupState state, KeySum keySum, @Nullable Unmasked unmasked)
       throws IOException {
     Version position =
         new VersionWriter(replica)
@@ -126,7 +134,7 @@ public final class VersionDeriver {
                     state,
                     position,
                     Derivations.createPending(state.getRound(), position, keySum),
-                    aggregate))
+ unmasked))
         .version();
   }
 
@@ -201,16 +209,16 @@ public final class VersionDeriver {
       GroupState state,
       Version position,
       PendingVersion pending,
-      @Nullable IntSource knownAggregate)
+      @Nullable Unmasked unmasked)
       throws IOException, InterruptedException {
     Roster roster = RoundInputs.readRoster(replica, position);
     RoundManifest manifest = parseManifest(pending.getManifest(), roster);
     RoundSpec spec = manifest.getSpec();
     Future<?> signatureCheck =
         THREADS.submit(() -> verifySummaries(pending.getSummariesList(), spec, roster));
-    if (knownAggregate != null) {
-      var round = new RoundInputs(roster, manifest, knownAggregate);
-      return new Derivation(deriveFiles(state, position, pending, round), signatureCheck);
+    if (unmasked != null) {
+      var round = new RoundInputs(roster, manifest, unmasked.aggregate());
+      return new Derivation(deriveFiles(state, position, pending, round, unmasked.inputListener()), signatureCheck);
     }
     ByteString keySumFile = pending.getKeySum().getFile();
     int[] keySum = Safetensors.readInts(keySumFile.newInput(), keySumFile.size(), "key_sum");
@@ -223,21 +231,21 @@ public final class VersionDeriver {
                   Unmasking.removeMask(masked, keySum, spec, manifest.getHeaders(), aggregate)),
           "the total of the summaries fails the norm check");
       var round = new RoundInputs(roster, manifest, aggregate);
-      return new Derivation(deriveFiles(state, position, pending, round), signatureCheck);
+      return new Derivation(deriveFiles(state, position, pending, round, _ -> {}), signatureCheck);
     }
   }
 
   private Version deriveFiles(
-      GroupState state, Version position, PendingVersion pending, RoundInputs round)
+      GroupState state, Version position, PendingVersion pending, RoundInputs round, Consumer<BlobRef> inputListener)
       throws IOException, InterruptedException {
     RoundSpec spec = round.manifest().getSpec();
     Future<BlobRef> packedAggregate =
-        startPut(output -> PackedAggregate.write(output, spec, round.aggregate()));
+        startPut(output -> PackedAggregate.write(output, spec, round.aggregate()), inputListener);
     Future<BlobRef> aggregate =
         THREADS.submit(() -> VersionFiles.computeReference(round::writeAggregate));
-    Future<BlobRef> keySum = startPut(pending.getKeySum().getFile()::writeTo);
-    Future<BlobRef> manifest = startPut(pending.getManifest()::writeTo);
-    Future<BlobRef> approvals = startPut(pending.getKeySum().getApprovals()::writeTo);
+    Future<BlobRef> keySum = startPut(pending.getKeySum().getFile()::writeTo, inputListener);
+    Future<BlobRef> manifest = startPut(pending.getManifest()::writeTo, inputListener);
+    Future<BlobRef> approvals = startPut(pending.getKeySum().getApprovals()::writeTo, inputListener);
 
     Version.Builder version =
         position.toBuilder().setSiteCount(round.manifest().getHeaders().size());
@@ -251,8 +259,13 @@ public final class VersionDeriver {
         .build();
   }
 
-  private Future<BlobRef> startPut(DurableFiles.Writer content) {
-    return THREADS.submit(() -> Blobs.toRef(replica.getPayloads().put(content)));
+  private Future<BlobRef> startPut(DurableFiles.Writer content, Consumer<BlobRef> listener) {
+    return THREADS.submit(
+        () -> {
+          BlobRef file = Blobs.toRef(replica.getPayloads().put(content));
+          listener.accept(file);
+          return file;
+        });
   }
 
   private static void requireIntegrity(boolean condition, String detail) {

@@ -39,7 +39,6 @@ import org.nareva.protocol.v1.Version;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.TaskFailures;
 import org.nareva.tensors.FloatTensors;
-import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
 import org.nareva.tensors.TensorFile;
 
@@ -81,7 +80,7 @@ public final class VersionWriter {
   public void saveNext(
       GroupState state,
       ManifestUnmasking.Outcome outcome,
-      IntSource aggregate,
+      VersionDeriver.Unmasked unmasked,
       VersionDeriver deriver)
       throws IOException, InterruptedException {
     Round round = state.getRound();
@@ -92,7 +91,7 @@ public final class VersionWriter {
     RoundSpec spec = replica.getSpec(round.getSpec());
     KeySum keySum = createKeySum(outcome);
     Future<Version> derivation =
-        VersionFiles.THREADS.submit(() -> deriver.deriveVersion(state, keySum, aggregate));
+        VersionFiles.THREADS.submit(() -> deriver.deriveVersion(state, keySum, unmasked));
     // Followers start to derive on this entry. Without it, they start on the next one.
     var _ =
         replica.group.propose(
@@ -111,7 +110,7 @@ public final class VersionWriter {
     if (spec.hasFailureCoordinate()) {
       save.setFailureCount(
           TrainerFailures.readCount(
-              aggregate.getValue(spec.getCalibration().dimension()),
+              unmasked.aggregate().getValue(spec.getCalibration().dimension()),
               version.getSiteCount(),
               spec.getCalibration(),
               roster.getSettings().budget()));
