@@ -88,7 +88,6 @@ final class CompilerOptions {
           "org/eclipse/*",
           "org/nareva/aggregator/*",
           "org/nareva/config/*",
-          "org/nareva/derivation/*",
           "org/nareva/documents/*",
           "org/nareva/protocol/*",
           "org/nareva/replication/*",

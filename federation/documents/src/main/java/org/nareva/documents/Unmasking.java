@@ -1,5 +1,6 @@
 package org.nareva.documents;
 
+import org.nareva.masking.Norms;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -110,10 +111,10 @@ public final class Unmasking {
               Mask.Cursor cursor = mask.startApplying(keySum, segment);
               return (start, values, count, sum) -> {
                 aggregate.read(start, values, 0, count);
-                if (!isWithinMagnitude(values, count, maxMagnitude)) {
+                if (Norms.computeMaxMagnitude(values, count) > maxMagnitude) {
                   isOutOfRange.set(true);
                 }
-                double squaredNorm = computeSquaredNorm(values, count);
+                double squaredNorm = Norms.computeSquaredNorm(values, count);
                 cursor.transformNext(values, 0, count);
                 fingerprint.accumulate(sum, values, count, start / Ring.DEGREE);
                 return squaredNorm;
@@ -150,7 +151,7 @@ public final class Unmasking {
             fingerprint.accumulate(sum, values, count, start / Ring.DEGREE);
             cursor.transformNext(values, 0, count);
             aggregate.write(start, values, 0, count);
-            return computeSquaredNorm(values, count);
+            return Norms.computeSquaredNorm(values, count);
           };
         });
   }
@@ -178,28 +179,6 @@ public final class Unmasking {
       squaredNorm += chunkPass.run(start, buffer, count, fingerprintSum);
     }
     return new Measures(fingerprintSum, squaredNorm);
-  }
-
-  /** Integer sums can be reordered, so the JIT vectorizes them, unlike a sum of doubles. */
-  private static double computeSquaredNorm(int[] values, int count) {
-    long highSum = 0;
-    long lowSum = 0;
-    for (int index = 0; index < count; index++) {
-      long square = (long) values[index] * values[index];
-      highSum += square >>> Integer.SIZE;
-      lowSum += square & 0xffff_ffffL;
-    }
-    return 0x1p32 * (double) highSum + (double) lowSum;
-  }
-
-  private static boolean isWithinMagnitude(int[] values, int count, int maxMagnitude) {
-    int min = 0;
-    int max = 0;
-    for (int index = 0; index < count; index++) {
-      min = Math.min(min, values[index]);
-      max = Math.max(max, values[index]);
-    }
-    return min >= -maxMagnitude && max <= maxMagnitude;
   }
 
   private static boolean isWithinNormBound(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nareva.cli.federation.Consortium.runSuccessfully;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
+import org.nareva.documents.Versions;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import java.nio.file.Files;
@@ -208,6 +209,18 @@ class DerivedVersionsTest {
 
     assertThat(federation.awaitResult(1).getRefusal().getDetail()).contains("signed its summary");
     assertThat(federation.getLatestVersion().getNumber()).isZero();
+  }
+
+  @Test
+  void regionDownloadsTheInputFilesBeforeItIsGivenTheRecord() throws Exception {
+    federation.isMethodBlocked = "CopyVersion"::equals;
+    federation.resumeTraining();
+    ScriptedLeader leader = findLeader();
+    waitUntil(() -> leader.getState().getVersionsCount() > 1);
+
+    for (BlobRef file : Derivations.getInputFiles(Versions.parse(leader.getState().getVersions(1)))) {
+      waitUntil(() -> Files.exists(getFile("region-0-replica-0", file)));
+    }
   }
 
   @Test

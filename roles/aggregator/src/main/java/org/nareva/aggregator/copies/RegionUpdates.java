@@ -126,7 +126,7 @@ public final class RegionUpdates {
     FileRetention.orderRegions(replica.getRoster().getRegionIds(), number).stream()
         .limit(FileRetention.COPY_COUNT)
         .forEach(id -> {
-          var _ = Futures.startTask(() -> regions.getClient(id).callLeader(CopiesGrpc.getPrefetchFileMethod(), file, PROBE_TIMEOUT));
+          var _ = Futures.startTask(() -> regions.getClient(id).callLeader(CopiesGrpc.getPrefetchFileMethod(), file, COPY_TIMEOUT));
         });
   }
 
