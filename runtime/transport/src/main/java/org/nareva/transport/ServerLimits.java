@@ -13,10 +13,11 @@ public record ServerLimits(Set<Role> callerRoles, int maxMessageSize, int maxCal
   /** The most payload bytes in one message of an upload. */
   public static final int MAX_UPLOAD_CHUNK_SIZE = 256 << 10;
 
+  /** On a site's slow link, a heartbeat's reply may wait behind a whole window. */
   private static final int CLIENT_WINDOW = 1 << 20;
 
   /** A version waits for a region's download of its aggregate: 200 MB/s at a round trip of 20 ms. */
-  private static final int REGIONAL_CLIENT_WINDOW = 8 << 20;
+  private static final int LARGE_CLIENT_WINDOW = 8 << 20;
 
   /**
    * A region buffers a window for each upload that waits for a disk or a follower. Its sites share
@@ -45,8 +46,8 @@ public record ServerLimits(Set<Role> callerRoles, int maxMessageSize, int maxCal
 
   /** Returns the unread bytes that {@code client} buffers for one call to {@code server}. */
   static int getClientWindow(Member client, Member server) {
-    return client.role() == Role.REGION && server.role() == Role.NATIONAL
-        ? REGIONAL_CLIENT_WINDOW
+    return client.role() == Role.OPERATOR || (client.role() == Role.REGION && server.role() == Role.NATIONAL)
+        ? LARGE_CLIENT_WINDOW
         : CLIENT_WINDOW;
   }
 
