@@ -104,7 +104,9 @@ public final class GroupClient implements Upstream {
     }
     boolean usesRelays =
         Forwarding.isPermitted(
-            config.getSelf(), config.getRoster().getReplicas(groupId).getFirst());
+            config.getRoster(),
+            config.getSelf(),
+            config.getRoster().getReplicas(groupId).getFirst());
     tracker = new LeaderTracker(replicas, usesRelays, rosters::observeStatus);
   }
 
@@ -401,6 +403,10 @@ public final class GroupClient implements Upstream {
       }
     }
     return statuses;
+  }
+
+  public String getGroupId() {
+    return groupId;
   }
 
   /** Returns whether a roster has moved the caller, or has removed or recreated the group. */
