@@ -90,7 +90,10 @@ public final class ScriptedLeader {
     }
     KeySum keySum = VersionWriter.createKeySum(outcome);
     Version.Builder version =
-        deriver.deriveVersion(state, keySum, new VersionDeriver.Unmasked(IntSource.wrap(aggregate), _ -> {})).toBuilder();
+        deriver
+            .deriveVersion(
+                state, keySum, new VersionDeriver.Unmasked(IntSource.wrap(aggregate), _ -> {}))
+            .toBuilder();
     Version initial = Rounds.parseVersion(state.getVersions(0));
     if (forgery == Forgery.WEIGHTS) {
       version.setWeights(putChangedTensors(initial.getWeights()));

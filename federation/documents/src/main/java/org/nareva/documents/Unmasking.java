@@ -1,6 +1,5 @@
 package org.nareva.documents;
 
-import org.nareva.masking.Norms;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +11,7 @@ import java.util.stream.IntStream;
 import org.nareva.config.Roster;
 import org.nareva.masking.Fingerprint;
 import org.nareva.masking.Mask;
+import org.nareva.masking.Norms;
 import org.nareva.masking.Ring;
 import org.nareva.masking.Segment;
 import org.nareva.masking.Shamir;

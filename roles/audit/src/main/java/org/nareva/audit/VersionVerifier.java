@@ -2,8 +2,6 @@ package org.nareva.audit;
 
 import static org.nareva.audit.ViolationException.require;
 
-import org.nareva.config.Optimizer;
-import org.nareva.config.Settings;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
@@ -14,7 +12,9 @@ import java.util.Optional;
 import org.nareva.audit.PublishedHistory.DownloadedVersion;
 import org.nareva.audit.VerifiedVersion.Kind;
 import org.nareva.audit.ViolationException.Rule;
+import org.nareva.config.Optimizer;
 import org.nareva.config.Roster;
+import org.nareva.config.Settings;
 import org.nareva.derivation.DeltaOptimizer.ModelPaths;
 import org.nareva.derivation.ModelDescriptions;
 import org.nareva.derivation.ServerStep;

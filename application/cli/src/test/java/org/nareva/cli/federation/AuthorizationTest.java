@@ -72,7 +72,8 @@ class AuthorizationTest {
             List.of("operator", REGION_ID),
             READ_METHODS,
             List.of("national-0", REGION_ID),
-            Set.of("GetStatus", "Download", "ReadChain", "StoreChain", "CopyVersion", "PrefetchFile"),
+            Set.of(
+                "GetStatus", "Download", "ReadChain", "StoreChain", "CopyVersion", "PrefetchFile"),
             List.of("national-0", "national-0"),
             Set.of("GetStatus", "SignVersion"),
             List.of(REGION_ID, "national-0"),

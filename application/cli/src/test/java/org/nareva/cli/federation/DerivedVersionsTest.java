@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nareva.cli.federation.Consortium.runSuccessfully;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
-import org.nareva.documents.Versions;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import java.nio.file.Files;
@@ -38,6 +37,7 @@ import org.nareva.config.Identity;
 import org.nareva.config.NodeConfig;
 import org.nareva.documents.OperatorApprovals;
 import org.nareva.documents.VersionSignatures;
+import org.nareva.documents.Versions;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.BlobRef;
@@ -218,7 +218,8 @@ class DerivedVersionsTest {
     ScriptedLeader leader = findLeader();
     waitUntil(() -> leader.getState().getVersionsCount() > 1);
 
-    for (BlobRef file : Derivations.getInputFiles(Versions.parse(leader.getState().getVersions(1)))) {
+    for (BlobRef file :
+        Derivations.getInputFiles(Versions.parse(leader.getState().getVersions(1)))) {
       waitUntil(() -> Files.exists(getFile("region-0-replica-0", file)));
     }
   }

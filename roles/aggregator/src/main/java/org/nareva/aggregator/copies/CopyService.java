@@ -2,7 +2,6 @@ package org.nareva.aggregator.copies;
 
 import static org.nareva.aggregator.rpc.MethodBinder.sendReply;
 
-import org.nareva.protocol.v1.BlobRef;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import org.nareva.aggregator.group.LocalReplica;
@@ -16,6 +15,7 @@ import org.nareva.aggregator.v1.GroupState;
 import org.nareva.config.Role;
 import org.nareva.documents.VersionSignatures;
 import org.nareva.documents.Versions;
+import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainPage;
 import org.nareva.protocol.v1.ChainPageRequest;
 import org.nareva.protocol.v1.ChainUpdate;

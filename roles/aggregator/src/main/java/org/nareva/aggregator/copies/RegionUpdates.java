@@ -1,7 +1,5 @@
 package org.nareva.aggregator.copies;
 
-import org.nareva.client.Blobs;
-import org.nareva.protocol.v1.BlobRef;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -29,7 +27,9 @@ import org.nareva.aggregator.state.ServedVersions;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.RecoveryCommand;
+import org.nareva.client.Blobs;
 import org.nareva.documents.Versions;
+import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainHead;
 import org.nareva.protocol.v1.ChainUpdate;
 import org.nareva.protocol.v1.ChainUpdateReply;
@@ -125,9 +125,15 @@ public final class RegionUpdates {
     replica.applied.offeredFiles.add(Blobs.toId(file));
     FileRetention.orderRegions(replica.getRoster().getRegionIds(), number).stream()
         .limit(FileRetention.COPY_COUNT)
-        .forEach(id -> {
-          var _ = Futures.startTask(() -> regions.getClient(id).callLeader(CopiesGrpc.getPrefetchFileMethod(), file, COPY_TIMEOUT));
-        });
+        .forEach(
+            id -> {
+              var _ =
+                  Futures.startTask(
+                      () ->
+                          regions
+                              .getClient(id)
+                              .callLeader(CopiesGrpc.getPrefetchFileMethod(), file, COPY_TIMEOUT));
+            });
   }
 
   private void requestCopy(

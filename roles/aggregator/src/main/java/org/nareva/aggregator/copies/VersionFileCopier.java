@@ -1,7 +1,5 @@
 package org.nareva.aggregator.copies;
 
-import java.util.concurrent.Semaphore;
-import org.nareva.aggregator.transfers.Downloads;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -14,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
@@ -26,6 +25,7 @@ import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.FileRetention;
 import org.nareva.aggregator.state.FileRetention.Selection;
 import org.nareva.aggregator.state.StoredFiles;
+import org.nareva.aggregator.transfers.Downloads;
 import org.nareva.aggregator.v1.CopyCommand;
 import org.nareva.aggregator.v1.CopyState;
 import org.nareva.aggregator.v1.FileList;
@@ -74,7 +74,8 @@ public final class VersionFileCopier {
   private final Set<BlobRef> repairingFiles = ConcurrentHashMap.newKeySet();
 
   /** The model's download needs one of the streams. */
-  private final Semaphore roundStreams = new Semaphore(Downloads.MAX_ROUND_STREAMS_PER_REGIONAL_REPLICA - 1);
+  private final Semaphore roundStreams =
+      new Semaphore(Downloads.MAX_ROUND_STREAMS_PER_REGIONAL_REPLICA - 1);
 
   /** While a version waits for a copy, no download is throttled. */
   private final AtomicInteger requestedCopyCount = new AtomicInteger();

@@ -150,7 +150,8 @@ public final class NationalRole implements TierRole {
     publisher = new ModelPublisher(replica, certifier, deriver);
     shareRelay = new ShareRelay(replica, keyHolders);
     versionPublisher =
-        new VersionPublisher(replica, keyHolders, shareRelay, versionWriter, deriver, regionUpdates);
+        new VersionPublisher(
+            replica, keyHolders, shareRelay, versionWriter, deriver, regionUpdates);
     versions = new NationalVersions(replica, signatures, checkpoints);
   }
 

@@ -56,7 +56,9 @@ public final class Downloads {
     this.readerFiles = readerFiles;
     roundQuota =
         new StreamQuota<>(
-            replica.tier == Tier.NATIONAL ? MAX_ROUND_STREAMS_PER_REGIONAL_REPLICA : MAX_ROUND_STREAMS_PER_MEMBER,
+            replica.tier == Tier.NATIONAL
+                ? MAX_ROUND_STREAMS_PER_REGIONAL_REPLICA
+                : MAX_ROUND_STREAMS_PER_MEMBER,
             MAX_ROUND_STREAMS,
             Stream::getIdleTime);
   }

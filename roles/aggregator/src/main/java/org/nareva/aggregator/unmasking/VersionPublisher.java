@@ -1,7 +1,7 @@
 package org.nareva.aggregator.unmasking;
 
-import org.nareva.aggregator.copies.RegionUpdates;
 import java.io.IOException;
+import org.nareva.aggregator.copies.RegionUpdates;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Rounds;
@@ -31,7 +31,8 @@ public final class VersionPublisher {
       KeyHolders keyHolders,
       ShareRelay shareRelay,
       VersionWriter versionWriter,
-      VersionDeriver deriver, RegionUpdates regions) {
+      VersionDeriver deriver,
+      RegionUpdates regions) {
     this.regions = regions;
     this.replica = replica;
     this.keyHolders = keyHolders;
@@ -75,7 +76,9 @@ public final class VersionPublisher {
     }
     long vectorSize = (long) Float.BYTES * replica.getRoster().getSettings().dimension();
     try (var _ = replica.work.startOperation(SAVE_VECTOR_COUNT * vectorSize)) {
-      var unmasked = new VersionDeriver.Unmasked(aggregate, file -> regions.offerFile(state.getVersionsCount(), file));
+      var unmasked =
+          new VersionDeriver.Unmasked(
+              aggregate, file -> regions.offerFile(state.getVersionsCount(), file));
       versionWriter.saveNext(state, outcome, unmasked, deriver);
     } finally {
       replica.applied.offeredFiles.clear();

@@ -2,7 +2,6 @@ package org.nareva.aggregator.versions;
 
 import static org.nareva.aggregator.versions.VersionFiles.THREADS;
 
-import java.util.function.Consumer;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.serving.FileLease;
@@ -133,7 +133,7 @@ public final class VersionDeriver {
                     state,
                     position,
                     Derivations.createPending(state.getRound(), position, keySum),
- unmasked))
+                    unmasked))
         .version();
   }
 
@@ -205,10 +205,7 @@ public final class VersionDeriver {
   }
 
   private Derivation computeDerivation(
-      GroupState state,
-      Version position,
-      PendingVersion pending,
-      @Nullable Unmasked unmasked)
+      GroupState state, Version position, PendingVersion pending, @Nullable Unmasked unmasked)
       throws IOException, InterruptedException {
     Roster roster = RoundInputs.readRoster(replica, position);
     RoundManifest manifest = parseManifest(pending.getManifest(), roster);
@@ -217,7 +214,8 @@ public final class VersionDeriver {
         THREADS.submit(() -> verifySummaries(pending.getSummariesList(), spec, roster));
     if (unmasked != null) {
       var round = new RoundInputs(roster, manifest, unmasked.aggregate());
-      return new Derivation(deriveFiles(state, position, pending, round, unmasked.inputListener()), signatureCheck);
+      return new Derivation(
+          deriveFiles(state, position, pending, round, unmasked.inputListener()), signatureCheck);
     }
     ByteString keySumFile = pending.getKeySum().getFile();
     int[] keySum = Safetensors.readInts(keySumFile.newInput(), keySumFile.size(), "key_sum");
@@ -235,7 +233,11 @@ public final class VersionDeriver {
   }
 
   private Version deriveFiles(
-      GroupState state, Version position, PendingVersion pending, RoundInputs round, Consumer<BlobRef> inputListener)
+      GroupState state,
+      Version position,
+      PendingVersion pending,
+      RoundInputs round,
+      Consumer<BlobRef> inputListener)
       throws IOException, InterruptedException {
     RoundSpec spec = round.manifest().getSpec();
     Future<BlobRef> packedAggregate =
@@ -244,7 +246,8 @@ public final class VersionDeriver {
         THREADS.submit(() -> VersionFiles.computeReference(round::writeAggregate));
     Future<BlobRef> keySum = startPut(pending.getKeySum().getFile()::writeTo, inputListener);
     Future<BlobRef> manifest = startPut(pending.getManifest()::writeTo, inputListener);
-    Future<BlobRef> approvals = startPut(pending.getKeySum().getApprovals()::writeTo, inputListener);
+    Future<BlobRef> approvals =
+        startPut(pending.getKeySum().getApprovals()::writeTo, inputListener);
 
     Version.Builder version =
         position.toBuilder().setSiteCount(round.manifest().getHeaders().size());

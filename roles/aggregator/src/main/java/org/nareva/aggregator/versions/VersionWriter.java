@@ -38,8 +38,6 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.TaskFailures;
-import org.nareva.tensors.FloatTensors;
-import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
 import org.nareva.tensors.TensorFile;
 
