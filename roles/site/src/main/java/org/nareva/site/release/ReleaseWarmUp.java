@@ -5,13 +5,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.nareva.config.NodeConfig;
 import org.nareva.documents.RoundSpec;
+import org.nareva.masking.Keystream;
 import org.nareva.masking.Vectors;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.copies.TrainingCopy;
 import org.nareva.privacy.Calibration;
+import org.nareva.privacy.Release;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.tensors.FloatSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,17 +58,15 @@ public final class ReleaseWarmUp {
     RoundSpec spec =
         RoundSpec.createForWarmUp(config.getRoster(), Math.min(dimension, MAX_DIMENSION));
     var builder = new ReleaseBuilder(config, outbox);
-    var generator = new ReleaseSecrets.Generator();
+    var zeros = FloatSource.wrap(new float[spec.getCalibration().dimension()]);
     Path file = outbox.getPath(spec.getRound());
     try {
+      int[] noise = new int[spec.getPaddedLength()];
+      Release.addNoise(noise, spec.getCalibration(), Keystream.createSecret());
+      decodeTrainingCopies(file, noise, spec.getCalibration(), releaseCount);
       for (int index = 0; index < releaseCount; index++) {
-        int[] release = new int[spec.getPaddedLength()];
-        ReleaseSecrets secrets = generator.deriveSecrets(spec, release, /* quotients= */ null);
-        secrets.noise().addTo(release, spec.getCalibration());
-        if (index == 0) {
-          decodeTrainingCopies(file, release, spec.getCalibration(), releaseCount);
-        }
-        Signed header = builder.writePayload(release, secrets, spec, /* totalSpent= */ 0);
+        RoundedUpdate update = Clipping.clipUpdate(zeros, /* clipNorm= */ 1, /* weight= */ 1);
+        Signed header = builder.writePayload(update, spec, /* totalSpent= */ 0, (_, _, _) -> {});
         builder.verifyPayload(header, spec);
         var _ = config.getSelf().verifyWithAnyKey(SIGNATURE_DOMAIN, header);
       }
