@@ -15,6 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.model.copies.TrainingCopy;
+import org.nareva.tensors.FloatSink;
+import org.nareva.tensors.FloatSource;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.Safetensors;
 import org.nareva.tensors.TensorLayout;
@@ -53,7 +55,9 @@ class FrozenTensorsTest {
   void updateOmitsATrainersChangeToFrozenValues() throws IOException {
     float[] trained = {5, 5, 1.5f, 900, 2};
 
-    WeightDifference.subtractModel(trained, createModel(FROZEN_NAMES));
+    FloatTensors model = createModel(FROZEN_NAMES);
+    new WeightDifference(model, FloatSource.wrap(model.values()))
+        .subtractModel(FloatSource.wrap(trained), FloatSink.wrap(trained));
 
     assertThat(trained).containsExactly(0, 0, 0.5f, 0, 0);
   }

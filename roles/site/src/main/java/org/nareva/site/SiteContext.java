@@ -26,8 +26,8 @@ import org.nareva.site.storage.SiteStorage;
 import org.nareva.site.storage.StorageMonitor;
 import org.nareva.site.training.TrainerRetrial;
 import org.nareva.site.training.Training;
+import org.nareva.site.training.TrainingInput;
 import org.nareva.site.training.UnpaidTrainingLimit;
-import org.nareva.tensors.FloatTensors;
 
 /** The parts of a site that outlive a round. */
 record SiteContext(
@@ -130,9 +130,10 @@ record SiteContext(
     return snapshotWatcher.map(SnapshotWatcher::getSnapshotDirectory);
   }
 
-  /** Reads and checks the downloaded {@code model}. */
-  FloatTensors readModel(BlobRef model, Workspace workspace) throws IOException {
+  /** Opens and checks the downloaded {@code model}. */
+  TrainingInput openModel(BlobRef model, Workspace workspace) throws IOException {
+    int dimension = config.getRoster().getSettings().dimension();
     return PlatformTask.call(
-        () -> training.readModel(models.getPath(model), workspace.getModelBuffer()));
+        () -> training.openModel(models.getPath(model), () -> workspace.getModelBuffer(dimension)));
   }
 }

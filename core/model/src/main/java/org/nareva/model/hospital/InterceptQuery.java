@@ -2,9 +2,9 @@ package org.nareva.model.hospital;
 
 import java.util.Map;
 import java.util.Optional;
-import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.MetadataNumbers;
+import org.nareva.tensors.TensorInfo;
 
 /**
  * What a version of the {@link CalibratedOptimizer} asks sites to put in coordinate 0 of their
@@ -26,12 +26,12 @@ public record InterceptQuery(double share, double scale) {
   }
 
   /** Returns the query in the metadata of {@code model}, if it has one. */
-  public static Optional<InterceptQuery> findIn(FloatTensors model)
+  public static Optional<InterceptQuery> findIn(TensorInfo model)
       throws InvalidTensorFileException {
     return model.metadata().containsKey(SHARE) ? Optional.of(readFrom(model)) : Optional.empty();
   }
 
-  static InterceptQuery readFrom(FloatTensors model) throws InvalidTensorFileException {
+  static InterceptQuery readFrom(TensorInfo model) throws InvalidTensorFileException {
     return createFromStored(
         MetadataNumbers.parseNonNegative(model, SHARE),
         MetadataNumbers.parseNonNegative(model, SCALE));
