@@ -17,7 +17,6 @@ import org.nareva.aggregator.state.GroupTransitions;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.Rounds;
-import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
@@ -120,7 +119,7 @@ abstract class Leader {
         clockSkewMillis == 0 ? clock.getTimeToDeadline().toMillis() + 1 : RETRY_DELAY_MILLIS);
   }
 
-  final void recordActivity(String childId) {
+  private void recordActivity(String childId) {
     if (detector.recordActivity(childId, getNowNanos())) {
       raiseSignal();
     }
@@ -134,12 +133,12 @@ abstract class Leader {
     return TimeUnit.MILLISECONDS.toNanos(scheduler.getNowMillis());
   }
 
-  void stop() {
+  final void stop() {
     loop.cancel();
     reconcileActions(Set.of());
   }
 
-  void applyState(GroupState next, long nextOpenedAtMillis) {
+  final void applyState(GroupState next, long nextOpenedAtMillis) {
     boolean newRound = next.getRound().getNumber() != state.getRound().getNumber();
     if (newRound) {
       openedAtMillis = nextOpenedAtMillis;
@@ -147,14 +146,11 @@ abstract class Leader {
     if (newRound || next.getRound().getPhase() != state.getRound().getPhase()) {
       phaseStartedAtMillis = scheduler.getNowMillis();
     }
-    if (!next.getRound().getAssignment().equals(state.getRound().getAssignment())) {
-      reconcileActions(Set.of());
-    }
     state = next;
     raiseSignal();
   }
 
-  CompletableFuture<GroupState> commitCommand(Command command) {
+  final CompletableFuture<GroupState> commitCommand(Command command) {
     return group.proposeCommand(this, command);
   }
 
@@ -163,11 +159,11 @@ abstract class Leader {
     if (detector.recordReport(childId, report, getNowNanos())) {
       raiseSignal();
     }
-    return CompletableFuture.completedFuture(completeView(createView(childId), childId, report));
-  }
-
-  final RoundView createView(String childId) {
-    return Rounds.addChildFields(Rounds.createView(state.getRound()), state, childId);
+    return CompletableFuture.completedFuture(
+        completeView(
+            Rounds.addChildFields(Rounds.createView(state.getRound()), state, childId),
+            childId,
+            report));
   }
 
   /** Returns whether the offer is already accepted. */
@@ -179,7 +175,7 @@ abstract class Leader {
     Round round = state.getRound();
     Rounds.requireCollecting(round, offer.getRound());
     Child child = Rounds.getChild(round, childId);
-    if (group.tier == Tier.REGIONAL && Rounds.hasReserved(child, offer) && !child.hasRefusal()) {
+    if (child.getOffer().equals(offer) && !child.hasRefusal()) {
       return CompletableFuture.completedFuture(false);
     }
     Command.Builder command = Commands.forChild(offer.getRound(), childId);
@@ -226,14 +222,10 @@ abstract class Leader {
 
   /** Mirrors the client: reserves and uploads at one replica, until there is a receipt. */
   static CompletableFuture<Boolean> deliverOffer(
-      Task task,
-      Supplier<Leader> discovery,
-      String childId,
-      Offer offer,
-      Supplier<Payload> payloadReader) {
+      Task task, Group parent, String childId, Offer offer, Supplier<Payload> payloadReader) {
     return task.retryOperation(
         () -> {
-          Leader target = discovery.get();
+          Leader target = parent.discoverLeader();
           return task.callOnce(childId + " Reserve", () -> target.handleReserve(childId, offer))
               .thenCompose(
                   accepted -> {
@@ -252,7 +244,7 @@ abstract class Leader {
       return false;
     }
     Child child = Rounds.getChild(state.getRound(), childId);
-    return child.getAccepted() && Rounds.hasReserved(child, offer);
+    return child.getAccepted() && child.getOffer().equals(offer);
   }
 
   private void reconcileActions(Set<Action> required) {
