@@ -2,7 +2,6 @@ package org.nareva.bench.checker;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import org.nareva.bench.history.HistoryEvent.RegionMoved;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.nareva.bench.history.HistoryEvent.HeaderInfo;
 import org.nareva.bench.history.HistoryEvent.ReceiptReceived;
+import org.nareva.bench.history.HistoryEvent.RegionMoved;
 import org.nareva.bench.history.HistoryEvent.SiteObservation;
 import org.nareva.bench.history.HistoryEvent.SummaryAccepted;
 import org.nareva.bench.history.HistoryEvent.UploadInterrupted;

@@ -79,8 +79,7 @@ final class FutilityCheck {
     String cause;
     if (hasHeld(now -> !now.getServedRegions().contains(region), paidMillis)) {
       cause = "no group that may serve " + region + " reached a national majority";
-    } else if (hasHeld(
-        now -> missesFloor(now, payment, paidMillis), paidMillis)) {
+    } else if (hasHeld(now -> missesFloor(now, payment, paidMillis), paidMillis)) {
       cause = "the regions that reached the national tier had fewer sites than the floor";
     } else if (hasHeld(now -> !now.hasKeyHolders(), paidMillis)) {
       cause = "fewer than 5 key holders were reachable";
@@ -96,9 +95,7 @@ final class FutilityCheck {
         cause);
   }
 
-  /**
-   * Returns whether {@code condition} held for the 2 s up to {@code endMillis}.
-   */
+  /** Returns whether {@code condition} held for the 2 s up to {@code endMillis}. */
   private boolean hasHeld(Predicate<Reachability> condition, long endMillis) {
     Long firstKey = Objects.requireNonNull(timeline.floorKey(endMillis - DETECTION_MILLIS));
     return timeline.subMap(firstKey, true, endMillis, true).values().stream().allMatch(condition);

@@ -1,6 +1,5 @@
 package org.nareva.bench.history;
 
-import org.nareva.transport.Delegation;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
@@ -50,6 +49,7 @@ import org.nareva.protocol.v1.UnmaskRequest;
 import org.nareva.protocol.v1.UploadChunk;
 import org.nareva.protocol.v1.Vote;
 import org.nareva.transport.Callers;
+import org.nareva.transport.Delegation;
 
 /** Records what an aggregator replica or a key holder receives and answers. Thread-safe. */
 public final class ServerObserver implements ServerInterceptor {
@@ -95,7 +95,8 @@ public final class ServerObserver implements ServerInterceptor {
 
   private static String getChildId() {
     Member caller = Callers.getCaller();
-    return Delegation.findChildId().orElse(caller.role() == Role.REGION ? caller.group() : caller.id());
+    return Delegation.findChildId()
+        .orElse(caller.role() == Role.REGION ? caller.group() : caller.id());
   }
 
   private void recordApprovalRequest(ApproveRequest request) throws IOException {

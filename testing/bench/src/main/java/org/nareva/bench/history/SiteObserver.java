@@ -1,6 +1,5 @@
 package org.nareva.bench.history;
 
-import org.nareva.bench.history.HistoryEvent.RegionMoved;
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -30,6 +29,7 @@ import org.nareva.bench.history.HistoryEvent.OfferReserved;
 import org.nareva.bench.history.HistoryEvent.OfferSent;
 import org.nareva.bench.history.HistoryEvent.PaymentObserved;
 import org.nareva.bench.history.HistoryEvent.ReceiptReceived;
+import org.nareva.bench.history.HistoryEvent.RegionMoved;
 import org.nareva.bench.history.HistoryEvent.ReleaseDrawn;
 import org.nareva.bench.history.HistoryEvent.SiteStarted;
 import org.nareva.bench.history.HistoryEvent.SpecReceived;

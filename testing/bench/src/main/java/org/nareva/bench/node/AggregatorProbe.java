@@ -37,7 +37,8 @@ final class AggregatorProbe implements Consumer<AggregatorEvent>, ServerIntercep
   }
 
   /** A standby reports the events of an adopted region under that region's {@code groupId}. */
-  private AggregatorProbe(RunnerConnection runner, String nodeId, String groupId, Workload workload) {
+  private AggregatorProbe(
+      RunnerConnection runner, String nodeId, String groupId, Workload workload) {
     this.runner = runner;
     this.nodeId = nodeId;
     this.groupId = groupId;
@@ -69,7 +70,8 @@ final class AggregatorProbe implements Consumer<AggregatorEvent>, ServerIntercep
           reportTrigger(Kind.UPLOADING, upload.round(), 0, upload.childId());
       case AggregatorEvent.RegionMoved move ->
           runner.report(
-              createEvent(Kind.MOVED, move.round(), 0, move.regionId() + " moved to " + move.groupId()));
+              createEvent(
+                  Kind.MOVED, move.round(), 0, move.regionId() + " moved to " + move.groupId()));
       case AggregatorEvent.Adopted(String regionId, AggregatorEvent adopted)
           when adopted instanceof AggregatorEvent.ChildAccepted
               || adopted instanceof AggregatorEvent.Sealed

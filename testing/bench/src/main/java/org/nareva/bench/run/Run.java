@@ -1,7 +1,7 @@
 package org.nareva.bench.run;
 
-import com.google.common.collect.Maps;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -148,7 +148,8 @@ final class Run implements ClusterListener {
     Roster roster = cluster.getRoster();
     recorder.append(
         new HistoryEvent.StandbysListed(
-            Maps.toMap(roster.getRegionIds(), id -> roster.getHostIds(id).stream().skip(1).toList())));
+            Maps.toMap(
+                roster.getRegionIds(), id -> roster.getHostIds(id).stream().skip(1).toList())));
     recorder.append(
         new HistoryEvent.TrainingStarted(
             workload.period().toMillis(),
