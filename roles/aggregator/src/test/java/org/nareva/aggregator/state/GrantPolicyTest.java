@@ -40,7 +40,7 @@ class GrantPolicyTest {
     RoundDirective directive = RoundDirective.newBuilder().setLeaseMillis(1500).build();
 
     assertThat(GrantPolicy.limitLease(directive, Duration.ofMillis(200))).isEqualTo(directive);
-    assertThat(GrantPolicy.limitLease(directive, Duration.ofMillis(1000)).getLeaseMillis())
+    assertThat(GrantPolicy.limitLease(directive, Duration.ofSeconds(1)).getLeaseMillis())
         .isEqualTo(800);
     RoundDirective expired = GrantPolicy.limitLease(directive, Duration.ofMillis(1800));
     assertThat(expired.getLeaseMillis()).isZero();

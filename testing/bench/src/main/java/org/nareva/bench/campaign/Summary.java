@@ -61,7 +61,7 @@ record Summary(List<Outcome> outcomes) {
         .filter(
             fault -> {
               String tier = getGroup(fault).equals("national") ? "national" : "regional";
-              return outcome.workload().get(tier + "_replicas").asInt() > 1;
+              return outcome.workload().path(tier + "_replicas").asInt(3) > 1;
             })
         .filter(
             fault ->
@@ -82,7 +82,7 @@ record Summary(List<Outcome> outcomes) {
   }
 
   private static String getTargetKind(JsonNode fault) {
-    return fault.get("target").asString().replaceAll(":\\d+", "");
+    return fault.get("target").asString().replaceAll(":[\\d.]+", "");
   }
 
   private static String getTriggerKind(JsonNode fault) {
