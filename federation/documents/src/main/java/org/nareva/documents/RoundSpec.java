@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.nareva.config.Member;
 import org.nareva.config.Optimizer;
 import org.nareva.config.PrivacyUnit;
@@ -74,6 +75,7 @@ public final class RoundSpec {
   private final Modulus modulus;
   private final List<HolderKey> holderKeys;
   private final int maxSiteIdSize;
+  private @Nullable Fingerprint fingerprint;
 
   private record Terms(Spec message, Calibration calibration, List<HolderKey> holderKeys) {}
 
@@ -366,8 +368,12 @@ public final class RoundSpec {
         holderKeys.stream().map(HolderKey::point).toList());
   }
 
-  public Fingerprint createFingerprint() {
-    return new Fingerprint(modulus, hash.toByteArray());
+  /** Returns one instance for all callers, since its coefficients grow with the dimension. */
+  public synchronized Fingerprint createFingerprint() {
+    if (fingerprint == null) {
+      fingerprint = new Fingerprint(modulus, hash.toByteArray());
+    }
+    return fingerprint;
   }
 
   /** Returns the lossless packing. */

@@ -222,7 +222,7 @@ final class Blob {
       return;
     }
     if (parity == null) {
-      parity = new PrefixParity(prefixFile, length);
+      parity = new PrefixParity(prefixFile, length, id.size());
     }
     parity.addBytes(data);
   }

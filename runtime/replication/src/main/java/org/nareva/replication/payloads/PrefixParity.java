@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,7 +18,8 @@ final class PrefixParity {
 
   private final Path file;
   private final long startOffset;
-  private final List<CRC32C> checksums = new ArrayList<>();
+  private final int[] checksums;
+  private final CRC32C lastChecksum = new CRC32C();
   private final byte[] parity = new byte[BLOCK_SIZE];
 
   /** The added bytes, at their offset in the block: C2 vectorizes only a loop with one index. */
@@ -28,11 +27,12 @@ final class PrefixParity {
 
   private long endOffset;
 
-  /** Covers the bytes that are appended to {@code file} from {@code startOffset}. */
-  PrefixParity(Path file, long startOffset) {
+  /** Covers the bytes that are appended to {@code file} from {@code startOffset} to {@code size}. */
+  PrefixParity(Path file, long startOffset, long size) {
     this.file = file;
     this.startOffset = startOffset;
     endOffset = startOffset;
+    checksums = new int[Math.toIntExact(Math.ceilDiv(size - startOffset, BLOCK_SIZE))];
   }
 
   /** Adds the next bytes. Does not move {@code data}'s position. */
@@ -41,13 +41,14 @@ final class PrefixParity {
       int blockOffset = (int) ((endOffset - startOffset) % BLOCK_SIZE);
       int count = Math.min(data.limit() - position, BLOCK_SIZE - blockOffset);
       if (blockOffset == 0) {
-        checksums.add(new CRC32C());
+        lastChecksum.reset();
       }
       data.get(position, addedBytes, blockOffset, count);
-      checksums.getLast().update(addedBytes, blockOffset, count);
+      lastChecksum.update(addedBytes, blockOffset, count);
       xorBytes(parity, addedBytes, blockOffset, blockOffset + count);
       position += count;
       endOffset += count;
+      checksums[countBlocks() - 1] = (int) lastChecksum.getValue();
     }
   }
 
@@ -59,7 +60,7 @@ final class PrefixParity {
   long repairRange(long from, long to) throws IOException {
     try (var content = new RandomAccessFile(file.toFile(), "rw")) {
       for (int index = (int) (Math.max(0, from - startOffset) / BLOCK_SIZE);
-          index < checksums.size() && getOffset(index) < to;
+          index < countBlocks() && getOffset(index) < to;
           index++) {
         if (!matchesChecksum(index, readBlock(content, index)) && !rebuildBlock(content, index)) {
           return getOffset(index);
@@ -71,7 +72,7 @@ final class PrefixParity {
 
   private boolean rebuildBlock(RandomAccessFile content, int damagedIndex) throws IOException {
     byte[] block = parity.clone();
-    for (int index = 0; index < checksums.size(); index++) {
+    for (int index = 0; index < countBlocks(); index++) {
       if (index != damagedIndex) {
         byte[] other = readBlock(content, index);
         xorBytes(block, other, 0, other.length);
@@ -99,7 +100,11 @@ final class PrefixParity {
   private boolean matchesChecksum(int index, byte[] block) {
     var actual = new CRC32C();
     actual.update(block, 0, Math.min(block.length, getSize(index)));
-    return block.length > 0 && actual.getValue() == checksums.get(index).getValue();
+    return block.length > 0 && (int) actual.getValue() == checksums[index];
+  }
+
+  private int countBlocks() {
+    return (int) Math.ceilDiv(endOffset - startOffset, BLOCK_SIZE);
   }
 
   private long getOffset(int index) {
