@@ -70,7 +70,6 @@ final class CompilerOptions {
           "*Squares",
           "addErrors",
           "checkResidues",
-          "computeDotProduct",
           "findAbove",
           "refillWords");
 

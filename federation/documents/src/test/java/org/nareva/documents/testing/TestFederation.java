@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -128,7 +129,9 @@ public final class TestFederation {
     int[] key = sharedKey.key();
     int[] masked = release.clone();
     mask.apply(masked, key);
-    spec.createPacking(PayloadKind.SITE).roundResidues(masked, masked.length, release, 0);
+    spec.createPacking(PayloadKind.SITE)
+        .roundAndPack(
+            masked, masked.length, release, ByteBuffer.allocate(Integer.BYTES * masked.length));
     List<ByteString> sealedShares = sharedKey.sealedShares();
     SiteShares shares =
         SiteShares.newBuilder().setSiteId(siteId).addAllSealedShares(sealedShares).build();

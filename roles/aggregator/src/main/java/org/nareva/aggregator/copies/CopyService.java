@@ -15,6 +15,7 @@ import org.nareva.aggregator.v1.GroupState;
 import org.nareva.config.Role;
 import org.nareva.documents.VersionSignatures;
 import org.nareva.documents.Versions;
+import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainPage;
 import org.nareva.protocol.v1.ChainPageRequest;
 import org.nareva.protocol.v1.ChainUpdate;
@@ -42,6 +43,17 @@ public final class CopyService extends CopiesGrpc.CopiesImplBase {
         response,
         () -> {
           copier.copyVersion(request.getRecord());
+          return CopyVersionReply.getDefaultInstance();
+        });
+  }
+
+  @Override
+  public void prefetchFile(BlobRef file, StreamObserver<CopyVersionReply> response) {
+    requireNationalAtLeader();
+    sendReply(
+        response,
+        () -> {
+          copier.startPrefetch(file);
           return CopyVersionReply.getDefaultInstance();
         });
   }

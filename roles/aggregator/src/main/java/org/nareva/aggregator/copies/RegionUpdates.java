@@ -27,7 +27,9 @@ import org.nareva.aggregator.state.ServedVersions;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.RecoveryCommand;
+import org.nareva.client.Blobs;
 import org.nareva.documents.Versions;
+import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainHead;
 import org.nareva.protocol.v1.ChainUpdate;
 import org.nareva.protocol.v1.ChainUpdateReply;
@@ -113,6 +115,25 @@ public final class RegionUpdates {
     } finally {
       threads.forEach(Thread::interrupt);
     }
+  }
+
+  /**
+   * Lets the regions of version {@code number} download one of its input files during the server
+   * step. Returns at once. {@link #copyVersion} repeats whatever fails.
+   */
+  public void offerFile(int number, BlobRef file) {
+    replica.applied.offeredFiles.add(Blobs.toId(file));
+    FileRetention.orderRegions(replica.getRoster().getRegionIds(), number).stream()
+        .limit(FileRetention.COPY_COUNT)
+        .forEach(
+            id -> {
+              var _ =
+                  Futures.startTask(
+                      () ->
+                          regions
+                              .getClient(id)
+                              .callLeader(CopiesGrpc.getPrefetchFileMethod(), file, COPY_TIMEOUT));
+            });
   }
 
   private void requestCopy(

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -49,6 +50,9 @@ public final class AppliedState implements ReplicatedState {
 
   /** Raised only when the round, its phase, the rosters or the leadership changes. */
   public final Signal viewChanged = new Signal();
+
+  /** The input files that this leader has stored for the version that it is about to commit. */
+  public final Set<BlobId> offeredFiles = ConcurrentHashMap.newKeySet();
 
   public final FileIndex files = new FileIndex();
 
