@@ -23,9 +23,14 @@ import org.nareva.transport.EventLoops;
  */
 public final class JvmCommand {
   private static final long MIB = 1 << 20;
-  private static final int MAX_REGIONAL_CARRIER_COUNT = 4;
+  private static final int REGIONAL_CARRIER_COUNT = 4;
   private static final int MAX_NATIONAL_CARRIER_COUNT = 8;
   private static final int NODES_PER_IO_THREAD = 20;
+
+  /** A thread encrypts or hashes about 0.7 GB/s, so a large model's streams each get their own. */
+  private static final int VALUES_PER_IO_THREAD = 12_000_000;
+
+  private static final int MAX_PARALLEL_STREAMS = 8;
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
   /** glibc otherwise keeps a round's freed buffers resident until the next round. */
@@ -67,7 +72,7 @@ public final class JvmCommand {
       NodeConfig config = NodeConfig.load(paths.getFirst());
       Settings settings = config.getRoster().getSettings();
       return paths.size() == 1 && config.getTrainer().isPresent()
-          ? createOptionsWithHeap(Role.SITE, 1, computeStreamingHeapSize(settings.unit(), 1))
+          ? createOptionsWithHeap(Role.SITE, settings.dimension(), 1, computeStreamingHeapSize(settings.unit(), 1))
           : createOptions(config.getSelf().role(), settings, paths.size());
     } catch (ConfigException _) {
       return List.of();
@@ -97,18 +102,23 @@ public final class JvmCommand {
   }
 
   public static List<String> createOptions(Role role, Settings settings, int nodeCount) {
-    return createOptionsWithHeap(role, nodeCount, computeHeapSize(role, settings, nodeCount));
+    return createOptionsWithHeap(role, settings.dimension(), nodeCount, computeHeapSize(role, settings, nodeCount));
   }
 
   /** For a federation without CSV records. */
   static List<String> createOptions(Role role, int dimension, int nodeCount) {
-    return createOptionsWithHeap(role, nodeCount, computeHeapSize(role, dimension, nodeCount));
+    return createOptionsWithHeap(role, dimension, nodeCount, computeHeapSize(role, dimension, nodeCount));
   }
 
-  private static List<String> createOptionsWithHeap(Role role, int nodeCount, long heapSize) {
+  private static List<String> createOptionsWithHeap(Role role, int dimension, int nodeCount, long heapSize) {
     int coreCount = Runtime.getRuntime().availableProcessors();
     // A thread that serves several sites finds work without a wake-up more often.
-    int ioThreadCount = Math.min(Math.ceilDiv(nodeCount, NODES_PER_IO_THREAD), coreCount / 2);
+    int sharedThreadCount = Math.ceilDiv(nodeCount, NODES_PER_IO_THREAD);
+    int streamCount =
+        Math.min(
+            dimension / VALUES_PER_IO_THREAD,
+            role.isAggregator() ? MAX_PARALLEL_STREAMS : Math.min(nodeCount, MAX_PARALLEL_STREAMS));
+    int ioThreadCount = Math.min(Math.max(sharedThreadCount, streamCount), coreCount / 2);
     int eventLoopCount = Math.max(role.isAggregator() ? 2 : 1, ioThreadCount);
     List<String> options = new ArrayList<>();
     options.add("--add-modules=jdk.incubator.vector");
@@ -131,7 +141,7 @@ public final class JvmCommand {
     options.add("-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled");
     options.addAll(
         switch (role) {
-          case REGION -> createRegionalOptions(Math.min(coreCount, MAX_REGIONAL_CARRIER_COUNT));
+          case REGION -> createRegionalOptions(Math.min(coreCount, Math.max(REGIONAL_CARRIER_COUNT, streamCount)));
           case NATIONAL -> createNationalOptions(Math.min(coreCount, MAX_NATIONAL_CARRIER_COUNT));
           case SITE -> createSiteOptions(nodeCount, CompilerOptions.createForSite());
           case KEY_HOLDER -> createSiteOptions(nodeCount, CompilerOptions.createWithoutProfiles());
@@ -245,7 +255,8 @@ public final class JvmCommand {
     long vectorSize = (long) Integer.BYTES * dimension;
     return switch (role) {
       case SITE -> (160 + 2L * nodeCount) * MIB + countBusyNodes(nodeCount) * 13L * vectorSize;
-      case REGION -> nodeCount * 104L * MIB;
+      // Only the checksums of unfinished uploads and the fingerprint grow with the dimension.
+      case REGION -> nodeCount * (104 * MIB + dimension / 4);
       case NATIONAL, OPERATOR -> nodeCount * (512 * MIB + 16 * vectorSize);
       case KEY_HOLDER -> nodeCount * 512L * MIB;
     };

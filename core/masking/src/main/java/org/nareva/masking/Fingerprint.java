@@ -1,16 +1,11 @@
 package org.nareva.masking;
 
 import static jdk.incubator.vector.VectorOperators.ADD;
-import static jdk.incubator.vector.VectorOperators.ASHR;
-import static jdk.incubator.vector.VectorOperators.OR;
-import static jdk.incubator.vector.VectorOperators.XOR;
 import static org.nareva.masking.Lanes.DOUBLES;
-import static org.nareva.masking.Lanes.INTS;
 
 import java.util.Arrays;
 import java.util.Objects;
 import jdk.incubator.vector.DoubleVector;
-import jdk.incubator.vector.IntVector;
 
 /**
  * Public random linear forms of a vector mod {@code q}. Fingerprints add as vectors do. Each form
@@ -134,12 +129,12 @@ public final class Fingerprint {
 
   /** Returns whether no magnitude exceeds {@code 2^bitWidth}. */
   private boolean isBlockWithinWidth(int[] values, int offset) {
-    IntVector bits = IntVector.zero(INTS);
-    for (int i = 0; i < Ring.DEGREE; i += INTS.length()) {
-      IntVector vector = IntVector.fromArray(INTS, values, offset + i);
-      bits = bits.or(vector.lanewise(XOR, vector.lanewise(ASHR, 31)));
+    // A plain loop: without type profiles, C2 boxes a vector that is its own next receiver.
+    int bits = 0;
+    for (int i = offset; i < offset + Ring.DEGREE; i++) {
+      bits |= values[i] ^ (values[i] >> 31);
     }
-    return bits.reduceLanes(OR) >>> modulus.getBitWidth() == 0;
+    return bits >>> modulus.getBitWidth() == 0;
   }
 
   /** Doubles, because a SIMD multiplication of 64-bit integers is several times slower. */
