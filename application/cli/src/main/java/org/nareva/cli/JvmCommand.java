@@ -72,7 +72,8 @@ public final class JvmCommand {
       NodeConfig config = NodeConfig.load(paths.getFirst());
       Settings settings = config.getRoster().getSettings();
       return paths.size() == 1 && config.getTrainer().isPresent()
-          ? createOptionsWithHeap(Role.SITE, settings.dimension(), 1, computeStreamingHeapSize(settings.unit(), 1))
+          ? createOptionsWithHeap(
+              Role.SITE, settings.dimension(), 1, computeStreamingHeapSize(settings.unit(), 1))
           : createOptions(config.getSelf().role(), settings, paths.size());
     } catch (ConfigException _) {
       return List.of();
@@ -102,15 +103,18 @@ public final class JvmCommand {
   }
 
   public static List<String> createOptions(Role role, Settings settings, int nodeCount) {
-    return createOptionsWithHeap(role, settings.dimension(), nodeCount, computeHeapSize(role, settings, nodeCount));
+    return createOptionsWithHeap(
+        role, settings.dimension(), nodeCount, computeHeapSize(role, settings, nodeCount));
   }
 
   /** For a federation without CSV records. */
   static List<String> createOptions(Role role, int dimension, int nodeCount) {
-    return createOptionsWithHeap(role, dimension, nodeCount, computeHeapSize(role, dimension, nodeCount));
+    return createOptionsWithHeap(
+        role, dimension, nodeCount, computeHeapSize(role, dimension, nodeCount));
   }
 
-  private static List<String> createOptionsWithHeap(Role role, int dimension, int nodeCount, long heapSize) {
+  private static List<String> createOptionsWithHeap(
+      Role role, int dimension, int nodeCount, long heapSize) {
     int coreCount = Runtime.getRuntime().availableProcessors();
     // A thread that serves several sites finds work without a wake-up more often.
     int sharedThreadCount = Math.ceilDiv(nodeCount, NODES_PER_IO_THREAD);
@@ -141,7 +145,9 @@ public final class JvmCommand {
     options.add("-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled");
     options.addAll(
         switch (role) {
-          case REGION -> createRegionalOptions(Math.min(coreCount, Math.max(REGIONAL_CARRIER_COUNT, streamCount)));
+          case REGION ->
+              createRegionalOptions(
+                  Math.min(coreCount, Math.max(REGIONAL_CARRIER_COUNT, streamCount)));
           case NATIONAL -> createNationalOptions(Math.min(coreCount, MAX_NATIONAL_CARRIER_COUNT));
           case SITE -> createSiteOptions(nodeCount, CompilerOptions.createForSite());
           case KEY_HOLDER -> createSiteOptions(nodeCount, CompilerOptions.createWithoutProfiles());

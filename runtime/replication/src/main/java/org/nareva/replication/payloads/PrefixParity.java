@@ -27,7 +27,9 @@ final class PrefixParity {
 
   private long endOffset;
 
-  /** Covers the bytes that are appended to {@code file} from {@code startOffset} to {@code size}. */
+  /**
+   * Covers the bytes that are appended to {@code file} from {@code startOffset} to {@code size}.
+   */
   PrefixParity(Path file, long startOffset, long size) {
     this.file = file;
     this.startOffset = startOffset;
