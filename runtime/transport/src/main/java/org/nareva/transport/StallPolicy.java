@@ -13,12 +13,20 @@ final class StallPolicy {
   /** The timeout returns to its minimum after this many responsive ticks in a row. */
   static final int RESET_TICKS = 30_000 / ConnectionTicker.TICK_MILLIS;
 
-  private int timeoutTicks = MIN_TIMEOUT_TICKS;
+  private static final int SILENCE_FACTOR = 4;
+
+private boolean isReplaced;
+private int timeoutTicks = MIN_TIMEOUT_TICKS;
   private long silentTicks;
   private long responsiveTicks;
 
-  synchronized void recordRead() {
-    silentTicks = 0;
+  /** A server that answers after a long silence is slow, and gets a longer timeout. */
+synchronized void recordRead() {
+if (isUnresponsive() && !isReplaced) {
+timeoutTicks = Math.clamp(SILENCE_FACTOR * silentTicks, timeoutTicks, MAX_TIMEOUT_TICKS);
+}
+isReplaced = false;
+silentTicks = 0;
   }
 
   /** Records a tick. {@code expectsData} holds during a connection attempt or a call. */
@@ -32,7 +40,7 @@ final class StallPolicy {
     }
   }
 
-  synchronized void recordReplacement() {
+  synchronized void recordReplacement() { isReplaced = true;
     timeoutTicks = Math.min(2 * timeoutTicks, MAX_TIMEOUT_TICKS);
   }
 

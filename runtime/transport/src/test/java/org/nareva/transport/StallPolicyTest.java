@@ -23,7 +23,15 @@ class StallPolicyTest {
     assertThat(measureTimeoutMillis()).isEqualTo(initialMillis);
   }
 
-  private int measureTimeoutMillis() {
+  @Test
+void answerAfterALongSilenceExtendsTheTimeout() {
+IntStream.range(0, 2_000 / ConnectionTicker.TICK_MILLIS).forEach(_ -> policy.recordTick(true));
+policy.recordRead();
+
+assertThat(measureTimeoutMillis()).isEqualTo(8_000);
+}
+
+private int measureTimeoutMillis() {
     int tickCount = 0;
     for (; !policy.isStalled(); tickCount++) {
       policy.recordTick(true);

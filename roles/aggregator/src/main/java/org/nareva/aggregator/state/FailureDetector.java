@@ -46,17 +46,15 @@ public final class FailureDetector {
    */
   private static final Duration RETRANSMISSION_MARGIN = Duration.ofSeconds(2);
 
-  /** A smaller common delay is no sign of overload. */
-  private static final long MIN_OVERLOAD_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+  /** Limits a region to about 20 heartbeats a second while it awaits many sites. */
+private static final Duration INTERVAL_PER_AWAITED_SITE = Duration.ofMillis(50);
 
-  private static final int OVERLOAD_DELAY_FACTOR = 8;
+/** A site whose heartbeat is later than this may be the one that the seal waits for. */
+private static final Duration MAX_AWAITED_DELAY = Duration.ofMillis(1500);
 
-  /** Keeps the eighth newest heartbeat, on which a grant relies, under 250 ms old on average. */
-  private static final Duration MAX_INTERVAL_PER_CHILD = Duration.ofMillis(25);
-
-  private static final Duration MAX_OVERLOAD_INTERVAL = Duration.ofSeconds(3);
-
-  private static final int ROUND_AGE_DIVISOR = 10;
+private static final Duration MAX_SHED_INTERVAL = Duration.ofSeconds(3);
+private static final int SHED_AGE_DIVISOR = 3;
+private static final int ROUND_AGE_DIVISOR = 10;
 
   private static final long MAX_OWN_MARGIN_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MAX_COMMON_MARGIN_NANOS = Duration.ofSeconds(5).toNanos();
@@ -222,8 +220,8 @@ public final class FailureDetector {
   }
 
   /**
-   * Returns the interval that sheds heartbeats while a quarter of them are late. A site's timeout
-   * grows with the interval that it announces.
+   * Returns the lower bound on the sites' heartbeat interval. A site's timeout grows with the
+ * interval that it announces.
    */
   public Duration getMinHeartbeatInterval() {
     return minHeartbeatInterval;
@@ -287,20 +285,9 @@ public final class FailureDetector {
     }
     boolean isDerived = schedule.siteTimeout() == null;
     boolean isStartingUp = isDerived && round.getNumber() <= 1 && round.getSpec().isEmpty();
-    long commonDelayNanos = computeCommonDelayNanos(states);
-    long commonMarginNanos = computeMarginNanos(commonDelayNanos, MAX_COMMON_MARGIN_NANOS);
-    if (tier == Tier.REGIONAL) {
-      long limitNanos =
-          Math.min(
-              MAX_INTERVAL_PER_CHILD.toNanos() * states.size(), MAX_OVERLOAD_INTERVAL.toNanos());
-      minHeartbeatInterval =
-          Duration.ofNanos(
-              Math.clamp(
-                  OVERLOAD_DELAY_FACTOR * (commonDelayNanos - MIN_OVERLOAD_DELAY_NANOS),
-                  0,
-                  limitNanos));
-    }
-    Set<String> silentIds = new HashSet<>();
+    minHeartbeatInterval = computeMinHeartbeatInterval(states, round, clock.getNowNanos());
+long commonMarginNanos = computeMarginNanos(computeCommonDelayNanos(states), MAX_COMMON_MARGIN_NANOS);
+Set<String> silentIds = new HashSet<>();
     Set<String> absentIds = new HashSet<>();
     for (int index = 0; index < states.size(); index++) {
       ChildState child = states.get(index);
@@ -326,7 +313,19 @@ public final class FailureDetector {
     return new Liveness(getReports(clock.getNowNanos()), silentIds, absentIds);
   }
 
-  /** A child that is cut off from this leader notices that only at its next heartbeat. */
+  /** The exact time of a dropout matters only in a short round, or once few sites are left. */
+private Duration computeMinHeartbeatInterval(List<ChildState> states, Round round, long nowNanos) {
+if (tier == Tier.NATIONAL || schedule.siteTimeout() != null || round.getPhaseValue() > Phase.PHASE_COLLECTING_VALUE) {
+return Duration.ZERO;
+}
+long awaitedCount = states.stream()
+ .filter(child -> child.isSubscribed && child.report.getFinishedRound() < roundNumber)
+ .filter(child -> nowNanos - child.silentSinceNanos < MAX_AWAITED_DELAY.toNanos()).count();
+long ageNanos = nowNanos - roundStartNanos + inheritedAgeNanos;
+return Duration.ofNanos(Math.clamp(ageNanos / SHED_AGE_DIVISOR, 0, Math.min(awaitedCount * INTERVAL_PER_AWAITED_SITE.toNanos(), MAX_SHED_INTERVAL.toNanos())));
+}
+
+/** A child that is cut off from this leader notices that only at its next heartbeat. */
   private void startRound(ChildState child) {
     child.delayNanos = 0;
     if (schedule.siteTimeout() != null
