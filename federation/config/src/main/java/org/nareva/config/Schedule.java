@@ -74,7 +74,8 @@ public record Schedule(
   /** Returns the heartbeat interval of a site from which a release is due: 250 ms by default. */
   public Duration getHeartbeatInterval() {
     return Comparators.min(
-        Duration.ofNanos(getMinSiteTimeout().toNanos() / HEARTBEATS_PER_TIMEOUT), Duration.ofSeconds(1));
+        Duration.ofNanos(getMinSiteTimeout().toNanos() / HEARTBEATS_PER_TIMEOUT),
+        Duration.ofSeconds(1));
   }
 
   /** Returns the site timeout that applies while heartbeats are punctual. */

@@ -15,18 +15,18 @@ final class StallPolicy {
 
   private static final int SILENCE_FACTOR = 4;
 
-private boolean isReplaced;
-private int timeoutTicks = MIN_TIMEOUT_TICKS;
+  private boolean isReplaced;
+  private int timeoutTicks = MIN_TIMEOUT_TICKS;
   private long silentTicks;
   private long responsiveTicks;
 
   /** A server that answers after a long silence is slow, and gets a longer timeout. */
-synchronized void recordRead() {
-if (isUnresponsive() && !isReplaced) {
-timeoutTicks = Math.clamp(SILENCE_FACTOR * silentTicks, timeoutTicks, MAX_TIMEOUT_TICKS);
-}
-isReplaced = false;
-silentTicks = 0;
+  synchronized void recordRead() {
+    if (isUnresponsive() && !isReplaced) {
+      timeoutTicks = Math.clamp(SILENCE_FACTOR * silentTicks, timeoutTicks, MAX_TIMEOUT_TICKS);
+    }
+    isReplaced = false;
+    silentTicks = 0;
   }
 
   /** Records a tick. {@code expectsData} holds during a connection attempt or a call. */
@@ -40,7 +40,8 @@ silentTicks = 0;
     }
   }
 
-  synchronized void recordReplacement() { isReplaced = true;
+  synchronized void recordReplacement() {
+    isReplaced = true;
     timeoutTicks = Math.min(2 * timeoutTicks, MAX_TIMEOUT_TICKS);
   }
 

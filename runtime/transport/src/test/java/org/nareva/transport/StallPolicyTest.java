@@ -24,14 +24,14 @@ class StallPolicyTest {
   }
 
   @Test
-void answerAfterALongSilenceExtendsTheTimeout() {
-IntStream.range(0, 2_000 / ConnectionTicker.TICK_MILLIS).forEach(_ -> policy.recordTick(true));
-policy.recordRead();
+  void answerAfterALongSilenceExtendsTheTimeout() {
+    IntStream.range(0, 2_000 / ConnectionTicker.TICK_MILLIS).forEach(_ -> policy.recordTick(true));
+    policy.recordRead();
 
-assertThat(measureTimeoutMillis()).isEqualTo(8_000);
-}
+    assertThat(measureTimeoutMillis()).isEqualTo(8_000);
+  }
 
-private int measureTimeoutMillis() {
+  private int measureTimeoutMillis() {
     int tickCount = 0;
     for (; !policy.isStalled(); tickCount++) {
       policy.recordTick(true);

@@ -47,14 +47,14 @@ public final class FailureDetector {
   private static final Duration RETRANSMISSION_MARGIN = Duration.ofSeconds(2);
 
   /** Limits a region to about 20 heartbeats a second while it awaits many sites. */
-private static final Duration INTERVAL_PER_AWAITED_SITE = Duration.ofMillis(50);
+  private static final Duration INTERVAL_PER_AWAITED_SITE = Duration.ofMillis(50);
 
-/** A site whose heartbeat is later than this may be the one that the seal waits for. */
-private static final Duration MAX_AWAITED_DELAY = Duration.ofMillis(1500);
+  /** A site whose heartbeat is later than this may be the one that the seal waits for. */
+  private static final Duration MAX_AWAITED_DELAY = Duration.ofMillis(1500);
 
-private static final Duration MAX_SHED_INTERVAL = Duration.ofSeconds(3);
-private static final int SHED_AGE_DIVISOR = 3;
-private static final int ROUND_AGE_DIVISOR = 10;
+  private static final Duration MAX_SHED_INTERVAL = Duration.ofSeconds(3);
+  private static final int SHED_AGE_DIVISOR = 3;
+  private static final int ROUND_AGE_DIVISOR = 10;
 
   private static final long MAX_OWN_MARGIN_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MAX_COMMON_MARGIN_NANOS = Duration.ofSeconds(5).toNanos();
@@ -221,7 +221,7 @@ private static final int ROUND_AGE_DIVISOR = 10;
 
   /**
    * Returns the lower bound on the sites' heartbeat interval. A site's timeout grows with the
- * interval that it announces.
+   * interval that it announces.
    */
   public Duration getMinHeartbeatInterval() {
     return minHeartbeatInterval;
@@ -286,8 +286,9 @@ private static final int ROUND_AGE_DIVISOR = 10;
     boolean isDerived = schedule.siteTimeout() == null;
     boolean isStartingUp = isDerived && round.getNumber() <= 1 && round.getSpec().isEmpty();
     minHeartbeatInterval = computeMinHeartbeatInterval(states, round, clock.getNowNanos());
-long commonMarginNanos = computeMarginNanos(computeCommonDelayNanos(states), MAX_COMMON_MARGIN_NANOS);
-Set<String> silentIds = new HashSet<>();
+    long commonMarginNanos =
+        computeMarginNanos(computeCommonDelayNanos(states), MAX_COMMON_MARGIN_NANOS);
+    Set<String> silentIds = new HashSet<>();
     Set<String> absentIds = new HashSet<>();
     for (int index = 0; index < states.size(); index++) {
       ChildState child = states.get(index);
@@ -314,18 +315,28 @@ Set<String> silentIds = new HashSet<>();
   }
 
   /** The exact time of a dropout matters only in a short round, or once few sites are left. */
-private Duration computeMinHeartbeatInterval(List<ChildState> states, Round round, long nowNanos) {
-if (tier == Tier.NATIONAL || schedule.siteTimeout() != null || round.getPhaseValue() > Phase.PHASE_COLLECTING_VALUE) {
-return Duration.ZERO;
-}
-long awaitedCount = states.stream()
- .filter(child -> child.isSubscribed && child.report.getFinishedRound() < roundNumber)
- .filter(child -> nowNanos - child.silentSinceNanos < MAX_AWAITED_DELAY.toNanos()).count();
-long ageNanos = nowNanos - roundStartNanos + inheritedAgeNanos;
-return Duration.ofNanos(Math.clamp(ageNanos / SHED_AGE_DIVISOR, 0, Math.min(awaitedCount * INTERVAL_PER_AWAITED_SITE.toNanos(), MAX_SHED_INTERVAL.toNanos())));
-}
+  private Duration computeMinHeartbeatInterval(
+      List<ChildState> states, Round round, long nowNanos) {
+    if (tier == Tier.NATIONAL
+        || schedule.siteTimeout() != null
+        || round.getPhaseValue() > Phase.PHASE_COLLECTING_VALUE) {
+      return Duration.ZERO;
+    }
+    long awaitedCount =
+        states.stream()
+            .filter(child -> child.isSubscribed && child.report.getFinishedRound() < roundNumber)
+            .filter(child -> nowNanos - child.silentSinceNanos < MAX_AWAITED_DELAY.toNanos())
+            .count();
+    long ageNanos = nowNanos - roundStartNanos + inheritedAgeNanos;
+    return Duration.ofNanos(
+        Math.clamp(
+            ageNanos / SHED_AGE_DIVISOR,
+            0,
+            Math.min(
+                awaitedCount * INTERVAL_PER_AWAITED_SITE.toNanos(), MAX_SHED_INTERVAL.toNanos())));
+  }
 
-/** A child that is cut off from this leader notices that only at its next heartbeat. */
+  /** A child that is cut off from this leader notices that only at its next heartbeat. */
   private void startRound(ChildState child) {
     child.delayNanos = 0;
     if (schedule.siteTimeout() != null

@@ -312,23 +312,30 @@ class FailureDetectorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"100, 100, 600, 200", "100, 100, 6000, 2000", "100, 100, 60000, 3000", "100, 4, 60000, 200", "8, 8, 60000, 400"})
-void heartbeatsAreShedWhileALongRoundAwaitsManySites(int siteCount, int liveCount, int ageMillis, int expectedMillis) {
-region.apply(region.createOpen(2, siteCount));
-List<String> ids = region.getRound().getChildrenList().stream().map(Child::getId).toList();
-ChildReport report = ChildReport.newBuilder().setIntervalMillis(250).build();
-var detector = new FailureDetector(Tier.REGIONAL, schedule, 0);
-ids.forEach(id -> detector.recordReport(id, report, 0));
-var _ = detector.classifyChildren(ids, region.getRound(), schedule, new PolicyClock(0));
-long nowNanos = ageMillis * 1_000_000L;
-ids.subList(0, liveCount).forEach(id -> detector.recordReport(id, report, nowNanos));
+  @CsvSource({
+    "100, 100, 600, 200",
+    "100, 100, 6000, 2000",
+    "100, 100, 60000, 3000",
+    "100, 4, 6000, 200",
+    "8, 8, 60000, 400"
+  })
+  void heartbeatsAreShedWhileALongRoundAwaitsManySites(
+      int siteCount, int liveCount, int ageMillis, int expectedMillis) {
+    region.apply(region.createOpen(2, siteCount));
+    List<String> ids = region.getRound().getChildrenList().stream().map(Child::getId).toList();
+    ChildReport report = ChildReport.newBuilder().setIntervalMillis(250).build();
+    var detector = new FailureDetector(Tier.REGIONAL, schedule, 0);
+    ids.forEach(id -> detector.recordReport(id, report, 0));
+    var _ = detector.classifyChildren(ids, region.getRound(), schedule, new PolicyClock(0));
+    long nowNanos = ageMillis * 1_000_000L;
+    ids.subList(0, liveCount).forEach(id -> detector.recordReport(id, report, nowNanos));
 
-var _ = detector.classifyChildren(ids, region.getRound(), schedule, new PolicyClock(nowNanos));
+    var _ = detector.classifyChildren(ids, region.getRound(), schedule, new PolicyClock(nowNanos));
 
-assertThat(detector.getMinHeartbeatInterval()).isEqualTo(Duration.ofMillis(expectedMillis));
-}
+    assertThat(detector.getMinHeartbeatInterval()).isEqualTo(Duration.ofMillis(expectedMillis));
+  }
 
-private void deliverAllButSiteZero(int siteCount) {
+  private void deliverAllButSiteZero(int siteCount) {
     region.apply(region.createOpen(2, siteCount));
     Spec spec = Spec.newBuilder().setCheckedIn(20).setFloor(14).build();
     region.apply(Commands.createSpec(2, spec.toByteString()).toBuilder());
