@@ -19,7 +19,7 @@ import org.nareva.derivation.VersionModels;
 import org.nareva.documents.Artifact;
 import org.nareva.documents.ManifestApprovals;
 import org.nareva.documents.OperatorApprovals;
-import org.nareva.documents.PayloadFormat;
+import org.nareva.documents.PackedAggregate;
 import org.nareva.documents.RoundManifest;
 import org.nareva.documents.Unmasking;
 import org.nareva.documents.Versions;
@@ -34,6 +34,7 @@ import org.nareva.protocol.v1.Spec;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.TaskFailures;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.IntSource;
 import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.Safetensors;
 import tools.jackson.databind.JsonNode;
@@ -159,9 +160,9 @@ final class VersionVerifier {
         "the sites trained from a model other than the weights of version %d",
         number - 1);
 
-    int[] aggregate = runCheck(Rule.AGGREGATE, () -> verifyAggregate(manifest));
+    IntSource aggregate = runCheck(Rule.AGGREGATE, () -> verifyAggregate(manifest));
     ServerStep step =
-        ServerStep.create(roster, manifest.getSpec(), aggregate, manifest.getHeaders());
+        ServerStep.create(roster, manifest.getSpec(), aggregate.toArray(), manifest.getHeaders());
     Optional<FloatTensors> state =
         previous.isPacked()
             ? TaskFailures.awaitResult(previous.recomputedState())
@@ -333,18 +334,18 @@ final class VersionVerifier {
     require(isEqual, number, Rule.RECORD, "the JSON contributions differ from the manifest");
   }
 
-  private int[] verifyAggregate(RoundManifest manifest) throws IOException {
-    int[] aggregate =
+  private IntSource verifyAggregate(RoundManifest manifest) throws IOException {
+    IntSource aggregate =
         published.isPacked()
-            ? PayloadFormat.readAggregate(getFile(Artifact.PACKED_AGGREGATE), manifest.getSpec())
-            : Safetensors.readInts(getFile(Artifact.AGGREGATE), "aggregate");
+            ? PackedAggregate.open(getFile(Artifact.PACKED_AGGREGATE), manifest.getSpec())
+            : IntSource.wrap(Safetensors.readInts(getFile(Artifact.AGGREGATE), "aggregate"));
     require(
         !published.isPacked() || VersionModels.matchesAggregate(version, aggregate),
         number,
         Rule.AGGREGATE,
         "its aggregate differs from its packed aggregate");
     int[] keySum = Safetensors.readInts(getFile(Artifact.KEY_SUM), "key_sum");
-    var _ = Unmasking.verifyAggregate(aggregate, keySum, manifest);
+    Unmasking.verifyAggregate(aggregate, keySum, manifest);
     return aggregate;
   }
 
