@@ -2,6 +2,7 @@ package org.nareva.config;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.security.cert.X509Certificate;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Revocation;
@@ -47,6 +49,7 @@ public final class Roster {
 
   private final Signed signed;
   private final ByteString hash;
+  private final Supplier<ByteString> fileHash = Suppliers.memoize(() -> Hashes.compute(toBytes()));
   private final String federation;
   private final long version;
   private final Settings settings;
@@ -302,6 +305,11 @@ public final class Roster {
   /** Returns the content of the roster file. */
   public ByteString toBytes() {
     return signed.toByteString();
+  }
+
+  /** Returns the hash of {@link #toBytes}. */
+  public ByteString getFileHash() {
+    return fileHash.get();
   }
 
   public String getFederation() {

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.client.ReplicaCall.Target;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
+import org.nareva.config.Role;
 import org.nareva.config.Roster;
 import org.nareva.documents.VersionSignatures;
 import org.nareva.documents.Versions;
@@ -69,9 +70,6 @@ public final class GroupClient implements Upstream {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupClient.class);
   private static final Duration UNARY_TIMEOUT = Duration.ofSeconds(20);
 
-  /** A child that returns from an outage is heard within this time. */
-  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
-
   private final NodeConfig config;
   private final RosterFetcher rosters;
   private final String groupId;
@@ -79,6 +77,7 @@ public final class GroupClient implements Upstream {
   private final String selfGroupId;
   private final List<ManagedChannel> channels = new ArrayList<>();
   private final LeaderTracker tracker;
+  private final Backoff backoff;
 
   private volatile boolean closed;
 
@@ -105,6 +104,11 @@ public final class GroupClient implements Upstream {
     boolean usesRelays =
         Forwarding.isPermitted(
             config.getSelf(), config.getRoster().getReplicas(groupId).getFirst());
+    backoff =
+        new Backoff(
+            config.getSelf().role() == Role.SITE
+                ? config.getRoster().getSites(selfGroupId).size()
+                : 1);
     tracker = new LeaderTracker(replicas, usesRelays, rosters::observeStatus);
   }
 
@@ -445,6 +449,6 @@ public final class GroupClient implements Upstream {
 
   private Operation createOperation(String methodName, Duration timeout) {
     String name = methodName + " from " + selfId + " to group " + groupId;
-    return new Operation(name, tracker, () -> closed || isObsolete(), MAX_RETRY_DELAY, timeout);
+    return new Operation(name, tracker, () -> closed || isObsolete(), backoff, timeout);
   }
 }

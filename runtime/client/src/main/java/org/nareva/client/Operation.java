@@ -42,7 +42,7 @@ final class Operation {
   private final String name;
   private final LeaderTracker tracker;
   private final BooleanSupplier isClosed;
-  private final Duration maxDelay;
+  private final Backoff backoff;
   private final Duration timeout;
   private long lastProgressNanos = System.nanoTime();
   private @Nullable Throwable lastFailure;
@@ -52,12 +52,12 @@ final class Operation {
       String name,
       LeaderTracker tracker,
       BooleanSupplier isClosed,
-      Duration maxDelay,
+      Backoff backoff,
       Duration timeout) {
     this.name = name;
     this.tracker = tracker;
     this.isClosed = isClosed;
-    this.maxDelay = maxDelay;
+    this.backoff = backoff;
     this.timeout = timeout;
   }
 
@@ -95,7 +95,7 @@ final class Operation {
         if (refusal.filter(Operation::isBusy).isPresent()) {
           delay =
               limitTimeout(
-                  Backoff.computeBusyDelay(
+                  backoff.computeBusyDelay(
                       Duration.ofNanos(System.nanoTime() - lastProgressNanos)));
         }
         tracker.waitUntil(() -> tracker.hasSuccessor(replica, leader.term()), delay);
@@ -162,7 +162,7 @@ final class Operation {
       throw new UnavailableException(name + " failed: the client is closed", null);
     }
     Duration failureDuration = Duration.ofNanos(System.nanoTime() - lastProgressNanos);
-    Duration delay = limitTimeout(Backoff.computeDelay(failureDuration, maxDelay));
+    Duration delay = limitTimeout(backoff.computeDelay(failureDuration));
     if (!delay.isPositive()) {
       throw new UnavailableException(
           "%s got no answer within %d ms: %s"

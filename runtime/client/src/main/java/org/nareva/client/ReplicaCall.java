@@ -167,7 +167,8 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
   /** Returns the time until a call that has waited for {@code waitTime} is checked again. */
   static Duration computeCheckInterval(Duration waitTime) {
     return Comparators.max(
-        MIN_CHECK_INTERVAL, Comparators.min(waitTime.dividedBy(10), MIN_PROBE_DELAY));
+        MIN_CHECK_INTERVAL,
+        Comparators.min(Duration.ofNanos(waitTime.toNanos() / 8), MIN_PROBE_DELAY));
   }
 
   private final class Listener extends ClientCall.Listener<R> {

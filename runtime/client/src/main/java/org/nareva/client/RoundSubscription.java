@@ -185,7 +185,7 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     if (next.getRound() == 0) {
       minIntervalMillis =
           Math.clamp(
-              next.getMinIntervalMillis(), 0, (int) Schedule.IDLE_HEARTBEAT_INTERVAL.toMillis());
+              next.getMinIntervalMillis(), 0, (int) Schedule.MAX_HEARTBEAT_INTERVAL.toMillis());
       RoundDirective previous = directive;
       directive = next.getDirective();
       if (directive.getRound() != previous.getRound()
@@ -230,7 +230,7 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   }
 
   private int drawMinIntervalMillis() {
-    return ThreadLocalRandom.current().nextInt(minIntervalMillis / 2, minIntervalMillis + 1);
+    return ThreadLocalRandom.current().nextInt(minIntervalMillis * 3 / 4, minIntervalMillis + 1);
   }
 
   private Duration selectInterval() {

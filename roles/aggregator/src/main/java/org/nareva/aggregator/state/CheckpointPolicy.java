@@ -72,7 +72,7 @@ public final class CheckpointPolicy {
             .setEpoch(state.getRecovery().getEpoch())
             .setRecordCount(count)
             .setRecordHash(Hashes.compute(state.getVersions((int) count - 1)))
-            .setRosterFileHash(Hashes.compute(roster.toBytes()))
+            .setRosterFileHash(roster.getFileHash())
             .setControls(getControls(state))
             .build());
   }

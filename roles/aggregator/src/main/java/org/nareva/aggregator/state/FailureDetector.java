@@ -46,14 +46,9 @@ public final class FailureDetector {
    */
   private static final Duration RETRANSMISSION_MARGIN = Duration.ofSeconds(2);
 
-  /** Limits a region to about 20 heartbeats a second while it awaits many sites. */
-  private static final Duration INTERVAL_PER_AWAITED_SITE = Duration.ofMillis(50);
-
   /** A site whose heartbeat is later than this may be the one that the seal waits for. */
   private static final Duration MAX_AWAITED_DELAY = Duration.ofMillis(1500);
 
-  private static final Duration MAX_SHED_INTERVAL = Duration.ofSeconds(3);
-  private static final int SHED_AGE_DIVISOR = 3;
   private static final int ROUND_AGE_DIVISOR = 10;
 
   private static final long MAX_OWN_MARGIN_NANOS = Duration.ofSeconds(2).toNanos();
@@ -314,26 +309,21 @@ public final class FailureDetector {
     return new Liveness(getReports(clock.getNowNanos()), silentIds, absentIds);
   }
 
-  /** The exact time of a dropout matters only in a short round, or once few sites are left. */
   private Duration computeMinHeartbeatInterval(
       List<ChildState> states, Round round, long nowNanos) {
-    if (tier == Tier.NATIONAL
-        || schedule.siteTimeout() != null
-        || round.getPhaseValue() > Phase.PHASE_COLLECTING_VALUE) {
+    if (tier == Tier.NATIONAL || schedule.siteTimeout() != null) {
       return Duration.ZERO;
+    }
+    if (!Rounds.isInProgress(round) || Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED)) {
+      return HeartbeatPacing.computeIdleInterval(states.size());
     }
     long awaitedCount =
         states.stream()
             .filter(child -> child.isSubscribed && child.report.getFinishedRound() < roundNumber)
             .filter(child -> nowNanos - child.silentSinceNanos < MAX_AWAITED_DELAY.toNanos())
             .count();
-    long ageNanos = nowNanos - roundStartNanos + inheritedAgeNanos;
-    return Duration.ofNanos(
-        Math.clamp(
-            ageNanos / SHED_AGE_DIVISOR,
-            0,
-            Math.min(
-                awaitedCount * INTERVAL_PER_AWAITED_SITE.toNanos(), MAX_SHED_INTERVAL.toNanos())));
+    return HeartbeatPacing.computeRoundInterval(
+        awaitedCount, nowNanos - roundStartNanos + inheritedAgeNanos);
   }
 
   /** A child that is cut off from this leader notices that only at its next heartbeat. */

@@ -313,13 +313,13 @@ class FailureDetectorTest {
 
   @ParameterizedTest
   @CsvSource({
-    "100, 100, 600, 200",
-    "100, 100, 6000, 2000",
-    "100, 100, 60000, 3000",
-    "100, 4, 6000, 200",
+    "100, 100, 600, 1000",
+    "100, 100, 6000, 3000",
+    "400, 400, 60000, 8000",
+    "100, 4, 6000, 120",
     "8, 8, 60000, 400"
   })
-  void heartbeatsAreShedWhileALongRoundAwaitsManySites(
+  void heartbeatIntervalGrowsWithTheAwaitedSitesAndTheRoundsAge(
       int siteCount, int liveCount, int ageMillis, int expectedMillis) {
     region.apply(region.createOpen(2, siteCount));
     List<String> ids = region.getRound().getChildrenList().stream().map(Child::getId).toList();

@@ -36,6 +36,7 @@ final class DropoutUpstream implements Upstream {
 
   private volatile long lateRound;
   private volatile RoundView latestView = RoundView.getDefaultInstance();
+  private volatile boolean isOfflineForNextSpec;
   private boolean withholdsCheckIn;
 
   DropoutUpstream(
@@ -49,6 +50,7 @@ final class DropoutUpstream implements Upstream {
     this.dropoutByRound = dropoutByRound;
     this.lastRound = lastRound;
     this.reporter = reporter;
+    isOfflineForNextSpec = isOfflineForSpecAfter(latestView);
   }
 
   @Override
@@ -58,7 +60,7 @@ final class DropoutUpstream implements Upstream {
           @Override
           public ChildReport takeReport() throws InterruptedException {
             silencer.awaitSilenceEnd();
-            withholdsCheckIn = isOfflineForNextSpec();
+            withholdsCheckIn = isOfflineForNextSpec;
             ChildReport report = site.takeReport();
             return withholdsCheckIn
                 ? report.toBuilder().setCheckIn(CheckIn.getDefaultInstance()).build()
@@ -67,7 +69,7 @@ final class DropoutUpstream implements Upstream {
 
           @Override
           public boolean hasNewReport() {
-            return site.hasNewReport() || withholdsCheckIn != isOfflineForNextSpec();
+            return site.hasNewReport() || withholdsCheckIn != isOfflineForNextSpec;
           }
 
           @Override
@@ -169,6 +171,7 @@ final class DropoutUpstream implements Upstream {
   private synchronized void recordView(RoundView view) {
     if (RoundSubscription.isLater(view, latestView)) {
       latestView = view;
+      isOfflineForNextSpec = isOfflineForSpecAfter(view);
       notifyAll();
     }
   }
@@ -179,8 +182,7 @@ final class DropoutUpstream implements Upstream {
   }
 
   /** A site checks in ahead, so one that will be offline must not be counted before it is. */
-  private boolean isOfflineForNextSpec() {
-    RoundView view = latestView;
+  private boolean isOfflineForSpecAfter(RoundView view) {
     return isOffline(view.getRound() + (view.getPhase() == Phase.PHASE_OPEN ? 0 : 1));
   }
 

@@ -1,0 +1,37 @@
+package org.nareva.aggregator.state;
+
+import java.time.Duration;
+
+/**
+ * Bounds the rate of heartbeats that a region receives, whatever its size. The exact time of a
+ * dropout matters only in a short round, or once few sites are left. See journal/overload.md.
+ */
+final class HeartbeatPacing {
+  private static final Duration IDLE_SPACING = Duration.ofMillis(25);
+  private static final Duration MAX_IDLE_INTERVAL = Duration.ofSeconds(4);
+
+  // The spacing of a region's heartbeats grows from the 2nd to the 10th second of a round.
+  private static final long MIN_SPACING_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long MAX_SPACING_NANOS = Duration.ofMillis(50).toNanos();
+  private static final int ROUND_AGE_DIVISOR = 200;
+
+  // The interval is at most the round's age, within these limits.
+  private static final long FIRST_LIMIT_NANOS = Duration.ofMillis(1500).toNanos();
+  private static final long LAST_LIMIT_NANOS = Duration.ofSeconds(8).toNanos();
+
+  private HeartbeatPacing() {}
+
+  static Duration computeIdleInterval(int siteCount) {
+    return Duration.ofNanos(
+        Math.min(IDLE_SPACING.toNanos() * siteCount, MAX_IDLE_INTERVAL.toNanos()));
+  }
+
+  static Duration computeRoundInterval(long awaitedSiteCount, long roundAgeNanos) {
+    long spacingNanos =
+        Math.clamp(roundAgeNanos / ROUND_AGE_DIVISOR, MIN_SPACING_NANOS, MAX_SPACING_NANOS);
+    return Duration.ofNanos(
+        Math.min(
+            awaitedSiteCount * spacingNanos,
+            Math.clamp(roundAgeNanos, FIRST_LIMIT_NANOS, LAST_LIMIT_NANOS)));
+  }
+}
