@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.nareva.tensors.FloatTensors;
 
 /**
  * One node's configuration file, keys and roster. Thread-safe.
@@ -229,7 +228,7 @@ public final class NodeConfig {
    *
    * @throws ConfigException if the file beside the roster is not the one that the roster names
    */
-  public Optional<FloatTensors> readInitialModel() {
+  public Optional<InitialModel> readInitialModel() {
     return Optional.ofNullable(getRoster().getSettings().initialModelSha256())
         .map(sha256 -> InitialModel.readVerified(initialModelFile, sha256));
   }

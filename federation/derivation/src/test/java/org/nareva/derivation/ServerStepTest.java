@@ -33,6 +33,7 @@ import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Version;
 import org.nareva.records.EvaluationSettings;
 import org.nareva.records.RecordSchema;
+import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
 
 class ServerStepTest {
@@ -109,7 +110,7 @@ class ServerStepTest {
                       Header.newBuilder().setSiteId(site.id()).setTotalSpent(totalSpent).build())
               .toList();
       Checkpoint next =
-          ServerStep.create(roster, spec, new int[spec.getPaddedLength()], headers)
+          ServerStep.create(roster, spec, IntSource.wrap(new int[spec.getPaddedLength()]), headers)
               .apply(roster.getSettings().createBuiltInModel().optimizerState());
       areFinal.add(InterceptQuery.findIn(next.weights()).orElseThrow().share() == 1);
     }

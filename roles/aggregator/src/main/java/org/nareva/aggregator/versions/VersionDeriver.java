@@ -40,7 +40,6 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.DurableFiles;
 import org.nareva.storage.TaskFailures;
-import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.IntSource;
 import org.nareva.tensors.IntStore;
 import org.nareva.tensors.Safetensors;
@@ -62,15 +61,12 @@ public final class VersionDeriver {
 
   private record Derivation(Version version, Future<?> signatureCheck) {}
 
-  private record LoadedState(BlobRef file, FloatTensors tensors) {}
-
   final DerivedFiles derivedFiles;
   final SummaryTotal total;
   private final LocalReplica replica;
   private final ResultCache<Key, Derivation> derivations =
       new ResultCache<>(MAX_CACHED_VERSION_COUNT);
   private final ResultCache<List<ByteString>, RoundManifest> manifests = new ResultCache<>(1);
-  private @Nullable LoadedState loadedState;
 
   public VersionDeriver(LocalReplica replica) throws IOException {
     this.replica = replica;
@@ -188,20 +184,8 @@ public final class VersionDeriver {
       var _ = replica.getPayloads().put(roster::writeTo);
     } else if (state.getVersionsCount() > 0
         && RecordChains.getFiles(state.getVersions(0)).contains(file)) {
-      var _ =
-          new VersionWriter(replica)
-              .putInitial(Rounds.parseVersion(state.getVersions(0)).getFormatVersion());
+      new VersionWriter(replica).restoreInitial(Rounds.parseVersion(state.getVersions(0)));
     }
-  }
-
-  /** Reads the optimizer state of version {@code number} ahead of the derivation that needs it. */
-  @CanIgnoreReturnValue
-  synchronized FloatTensors loadState(GroupState state, int number) throws IOException {
-    BlobRef file = Rounds.parseVersion(state.getVersions(number)).getOptimizerState();
-    if (loadedState == null || !loadedState.file().equals(file)) {
-      loadedState = new LoadedState(file, derivedFiles.readState(state, number));
-    }
-    return loadedState.tensors();
   }
 
   /** The key holders verify the headers' signatures, and RecordValidator checks their approvals. */
@@ -210,13 +194,6 @@ public final class VersionDeriver {
     return manifests.getOrCompute(
         List.of(Hashes.compute(manifest), roster.getHash()),
         () -> RoundManifest.verify(manifest, roster, _ -> true));
-  }
-
-  /** The server step overwrites the state. */
-  private synchronized FloatTensors takeState(GroupState state, int number) throws IOException {
-    FloatTensors tensors = loadState(state, number);
-    loadedState = null;
-    return tensors;
   }
 
   private Derivation computeDerivation(
@@ -263,11 +240,7 @@ public final class VersionDeriver {
 
     Version.Builder version =
         position.toBuilder().setSiteCount(round.manifest().getHeaders().size());
-    var model = new VersionFiles();
-    model.addModel(round.applyStep(takeState(state, (int) position.getNumber() - 1)), version);
-    model
-        .awaitHashes(version)
-        .forEach((file, content) -> derivedFiles.cache.startStore(file, content, THREADS));
+    derivedFiles.deriveModel(state, round, version);
     return version
         .setPackedAggregate(TaskFailures.awaitResult(packedAggregate))
         .setAggregate(TaskFailures.awaitResult(aggregate))
