@@ -15,6 +15,7 @@ import org.nareva.config.Role;
 import org.nareva.config.Schedule;
 import org.nareva.protocol.SoftwareVersion;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.HostNotice;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.RoundDirective;
 import org.nareva.protocol.v1.RoundView;
@@ -42,7 +43,8 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   private @Nullable RoundView firstView;
   private RoundDirective directive = RoundDirective.getDefaultInstance();
   private long openedAtNanos;
-  private long answeredAtNanos;
+  private long answeredAtNanos = System.nanoTime();
+  private HostNotice notice = HostNotice.getDefaultInstance();
   private ChildReport report = ChildReport.getDefaultInstance();
   private long viewChangedAtNanos;
   private Duration lastInterval = Duration.ZERO;
@@ -65,6 +67,7 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   public static boolean isLater(RoundView view, RoundView previous) {
     return ComparisonChain.start()
             .compare(view.getRound(), previous.getRound())
+            .compare(view.getAssignment().getNumber(), previous.getAssignment().getNumber())
             .compare(view.getPhaseValue(), previous.getPhaseValue())
             .compareFalseFirst(view.hasRefusal(), previous.hasRefusal())
             .compareTrueFirst(view.getSpec().isEmpty(), previous.getSpec().isEmpty())
@@ -114,6 +117,18 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     return directive;
   }
 
+  public synchronized HostNotice getNotice() {
+    return notice;
+  }
+
+  /**
+   * Returns the {@link System#nanoTime} of the leader's last message, or else of this object's
+   * creation.
+   */
+  public synchronized long getAnsweredAtNanos() {
+    return answeredAtNanos;
+  }
+
   /** Returns whether the view's round had its spec before this subscription began. */
   public synchronized boolean isLate() {
     return firstView != null
@@ -145,12 +160,6 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     return view;
   }
 
-  /** Returns whether a round after {@code round} has opened within {@code timeout}. */
-  public synchronized boolean awaitRoundAfter(long round, Duration timeout)
-      throws InterruptedException {
-    return awaitView(next -> next.getRound() > round, timeout).getRound() > round;
-  }
-
   @Override
   public synchronized ChildReport takeReport() {
     hasNewReport = false;
@@ -176,6 +185,7 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
 
   @Override
   public synchronized void handleView(RoundView next) {
+    boolean endsOutage = System.nanoTime() - answeredAtNanos >= Schedule.SEARCH_DELAY.toNanos();
     answeredAtNanos = System.nanoTime();
     // Unlike an acknowledgement, even the view before round 1 has a model.
     if (firstView == null && next.hasModel()) {
@@ -187,8 +197,12 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
           Math.clamp(
               next.getMinIntervalMillis(), 0, (int) Schedule.MAX_HEARTBEAT_INTERVAL.toMillis());
       RoundDirective previous = directive;
+      HostNotice previousNotice = notice;
       directive = next.getDirective();
-      if (directive.getRound() != previous.getRound()
+      notice = next.getNotice();
+      if (endsOutage
+          || !notice.equals(previousNotice)
+          || directive.getRound() != previous.getRound()
           || directive.getSealRule() != previous.getSealRule()) {
         onViewChange.run();
       }
@@ -245,6 +259,10 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
       return view.getRound() > report.getFinishedRound()
           ? schedule.getHeartbeatInterval()
           : Schedule.IDLE_HEARTBEAT_INTERVAL;
+    }
+    if (view.getPhase() == Phase.PHASE_SEALED) {
+      // If the group fails before it delivers, a standby waits for this site.
+      return Schedule.IDLE_HEARTBEAT_INTERVAL;
     }
     long now = System.nanoTime();
     long overdueNanos =

@@ -102,6 +102,7 @@ public final class FailureDetector {
   private Duration minHeartbeatInterval = Duration.ZERO;
   private long roundNumber;
   private long roundStartNanos;
+  private long assignmentNumber;
 
   /** The part of the round's age that precedes {@code roundStartNanos}, after a failover. */
   private long inheritedAgeNanos;
@@ -278,6 +279,10 @@ public final class FailureDetector {
       inheritedAgeNanos = 0;
       states.forEach(this::startRound);
     }
+    if (assignmentNumber != round.getAssignment().getNumber()) {
+      assignmentNumber = round.getAssignment().getNumber();
+      states.forEach(site -> startAssignment(site, clock.getNowNanos()));
+    }
     boolean isDerived = schedule.siteTimeout() == null;
     boolean isStartingUp = isDerived && round.getNumber() <= 1 && round.getSpec().isEmpty();
     minHeartbeatInterval = computeMinHeartbeatInterval(states, round, clock.getNowNanos());
@@ -324,6 +329,14 @@ public final class FailureDetector {
             .count();
     return HeartbeatPacing.computeRoundInterval(
         awaitedCount, nowNanos - roundStartNanos + inheritedAgeNanos);
+}
+
+  /** A site of a region that has just moved here has yet to find this group. */
+  private static void startAssignment(ChildState site, long nowNanos) {
+    if (!site.isSubscribed) {
+      site.outageEndNanos = OptionalLong.of(nowNanos);
+      site.restartSilence(nowNanos + Schedule.IDLE_HEARTBEAT_INTERVAL.toNanos());
+    }
   }
 
   /** A child that is cut off from this leader notices that only at its next heartbeat. */
