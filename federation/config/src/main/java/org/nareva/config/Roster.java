@@ -50,7 +50,7 @@ public final class Roster {
 
   private final Signed signed;
   private final ByteString hash;
-  private final Supplier<ByteString> fileHash = Suppliers.memoize(() -> Hashes.compute(toBytes()));
+  private volatile ByteString fileHash = ByteString.EMPTY;
   private final String federation;
   private final long version;
   private final Settings settings;
@@ -315,7 +315,8 @@ public final class Roster {
 
   /** Returns the hash of {@link #toBytes}. */
   public ByteString getFileHash() {
-    return fileHash.get();
+    if (fileHash.isEmpty()) { fileHash = Hashes.compute(toBytes()); }
+return fileHash;
   }
 
   public String getFederation() {

@@ -329,7 +329,7 @@ public final class FailureDetector {
             .count();
     return HeartbeatPacing.computeRoundInterval(
         awaitedCount, nowNanos - roundStartNanos + inheritedAgeNanos);
-}
+  }
 
   /** A site of a region that has just moved here has yet to find this group. */
   private static void startAssignment(ChildState site, long nowNanos) {
