@@ -26,6 +26,7 @@ final class StateUpgrade {
                 DiscardUnknownFieldsParser.wrap(GroupState.parser()), old.toByteString())
             .toBuilder()
             .setFormatVersion(Commands.FORMAT_VERSION);
+    state.getHighestHeadersBuilder().putAllBySite(old.getHighestHeadersMap());
     STEPS.forEach(step -> step.upgrade(tier, old, state));
     return state.build();
   }

@@ -2,7 +2,6 @@ package org.nareva.config;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
-import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.security.cert.X509Certificate;
@@ -16,7 +15,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Revocation;
@@ -315,8 +313,10 @@ public final class Roster {
 
   /** Returns the hash of {@link #toBytes}. */
   public ByteString getFileHash() {
-    if (fileHash.isEmpty()) { fileHash = Hashes.compute(toBytes()); }
-return fileHash;
+    if (fileHash.isEmpty()) {
+      fileHash = Hashes.compute(toBytes());
+    }
+    return fileHash;
   }
 
   public String getFederation() {

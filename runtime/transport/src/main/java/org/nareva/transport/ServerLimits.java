@@ -33,14 +33,21 @@ public record ServerLimits(Set<Role> callerRoles, int maxMessageSize, int maxCal
   /** Summaries and key shares cross a wide-area link on a round's critical path. */
   private static final int NATIONAL_FLOW_CONTROL_WINDOW = 4 << 20;
 
+  private static final int TOTAL_NATIONAL_WINDOW = 512 << 20;
+
   /** Over all of one site's connections, including lost ones that keepalive has yet to close. */
   static final int MAX_CALLS_PER_SITE = 32;
 
   /** Returns the unread bytes that the node's server buffers for one call. */
   static int getFlowControlWindow(NodeConfig config) {
     Member self = config.getSelf();
-    if (self.role() != Role.REGION) {
+    if (self.role() == Role.KEY_HOLDER) {
       return NATIONAL_FLOW_CONTROL_WINDOW;
+    }
+    if (self.role() == Role.NATIONAL) {
+      int regionCount = Math.max(1, config.getRoster().getRegionIds().size());
+      return Math.clamp(
+          TOTAL_NATIONAL_WINDOW / regionCount, MIN_REGIONAL_WINDOW, NATIONAL_FLOW_CONTROL_WINDOW);
     }
     int siteCount = Math.max(1, config.getRoster().getSites(self.group()).size());
     return Math.clamp(TOTAL_REGIONAL_WINDOW / siteCount, MIN_REGIONAL_WINDOW, MAX_REGIONAL_WINDOW);

@@ -42,8 +42,8 @@ enum Mutation {
       GroupState next =
           GroupTransitions.apply(tier, state.toBuilder().clearHighestHeaders().build(), command);
       return next.toBuilder()
-          .putAllHighestHeaders(state.getHighestHeadersMap())
-          .putAllHighestHeaders(next.getHighestHeadersMap())
+          .mergeHighestHeaders(state.getHighestHeaders())
+          .mergeHighestHeaders(next.getHighestHeaders())
           .build();
     }
     if (mutation == NEVER_SEAL && command.hasSeal()) {

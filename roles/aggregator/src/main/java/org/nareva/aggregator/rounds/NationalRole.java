@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.checkpoint.CheckpointClient;
 import org.nareva.aggregator.checkpoint.HolderConnections;
@@ -280,10 +281,10 @@ public final class NationalRole implements TierRole {
   }
 
   @Override
-  public Optional<RoundDirective> createDirective(
-      String childId, Map<String, Duration> contactAges) {
+  public Optional<Function<String, RoundDirective>> createDirectives(
+      Map<String, Duration> contactAges, long nowNanos) {
     return Optional.ofNullable(tally)
-        .map(current -> current.createDirective(childId, contactAges, System.nanoTime()));
+        .map(current -> current.createDirectives(contactAges, nowNanos));
   }
 
   @Override

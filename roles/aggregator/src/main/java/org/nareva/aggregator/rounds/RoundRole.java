@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
@@ -77,8 +78,8 @@ public interface RoundRole {
    *
    * @param contactAges the time since each child's last message
    */
-  default Optional<RoundDirective> createDirective(
-      String childId, Map<String, Duration> contactAges) {
+  default Optional<Function<String, RoundDirective>> createDirectives(
+      Map<String, Duration> contactAges, long nowNanos) {
     return Optional.empty();
   }
 

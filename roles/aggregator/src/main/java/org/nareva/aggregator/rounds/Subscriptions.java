@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.group.LocalReplica;
@@ -40,6 +41,10 @@ public final class Subscriptions {
   /** A certificate is checked at the start of a call, so a stream must not outlive it for long. */
   private static final Duration MAX_STREAM_AGE = Duration.ofHours(1);
 
+  /** Each lease counts from {@code createdAtNanos}. */
+  private record Directives(
+      Optional<Function<String, RoundDirective>> byChild, long createdAtNanos) {}
+
   private final LocalReplica replica;
   private final RoundRole role;
   private final ChildMonitor children;
@@ -67,7 +72,7 @@ public final class Subscriptions {
   void publishView(AppliedState.TimedState timed, PolicyClock clock) {
     Optional<RoundView> view = role.createView(timed.state());
     long rosterVersion = replica.getRoster().getVersion();
-    Map<String, Duration> contactAges = getContactAges();
+    Directives directives = createDirectives();
     for (Stream stream : streams.values()) {
       if (stream.rosterVersion != rosterVersion
           || clock.hasElapsed(stream.openedAtNanos, MAX_STREAM_AGE)) {
@@ -75,14 +80,19 @@ public final class Subscriptions {
         stream.end(Reason.NOT_LEADER, "the subscription must be authorized again");
       } else if (view.isPresent()) {
         stream.sendView(view.get(), timed);
-        stream.sendChangedDirective(contactAges);
+        stream.sendChangedDirective(directives);
       }
     }
   }
 
-  /** Only regions get directives. */
-  private Map<String, Duration> getContactAges() {
-    return replica.tier == Tier.NATIONAL ? children.getContactAges() : Map.of();
+  private Directives createDirectives() {
+    long nowNanos = System.nanoTime();
+    // Only regions get directives.
+    return new Directives(
+        replica.tier == Tier.NATIONAL
+            ? role.createDirectives(children.getContactAges(), nowNanos)
+            : Optional.empty(),
+        nowNanos);
   }
 
   void endAll() {
@@ -148,14 +158,14 @@ public final class Subscriptions {
         }
         reportSentAtNanos = report.getSentAtNanos();
         reportReceivedAtNanos = System.nanoTime();
-        sendAcknowledgement(createDirective(getContactAges()));
+        sendAcknowledgement(selectDirective(createDirectives()));
       }
     }
 
     /** Saves a region the wait for its next heartbeat. */
-    synchronized void sendChangedDirective(Map<String, Duration> contactAges) {
+    synchronized void sendChangedDirective(Directives directives) {
       RoundDirective sent = sentDirective;
-      Optional<RoundDirective> next = createDirective(contactAges);
+      Optional<RoundDirective> next = selectDirective(directives);
       if (sent != null && !ended && !role.createNotice(member).equals(sentNotice)) {
         sendAcknowledgement(next);
       } else if (sent != null
@@ -172,11 +182,27 @@ public final class Subscriptions {
       return role.isAssignee(childId, member);
     }
 
-    private Optional<RoundDirective> createDirective(Map<String, Duration> contactAges) {
-      return role.createDirective(childId, contactAges).filter(_ -> isAssignee());
+    /** A lease counts from the report, so that no delay on its way can extend it. */
+    private Optional<RoundDirective> selectDirective(Directives directives) {
+      long reportAgeMillis =
+          Math.floorDiv(
+              directives.createdAtNanos() - reportReceivedAtNanos,
+              TimeUnit.MILLISECONDS.toNanos(1));
+      return directives
+          .byChild()
+          .filter(_ -> isAssignee())
+          .map(byChild -> byChild.apply(childId))
+          .map(
+              directive ->
+                  directive.toBuilder()
+                      .setReportSentAtNanos(reportSentAtNanos)
+                      .setLeaseMillis(
+                          directive.getLeaseMillis() > 0
+                              ? directive.getLeaseMillis() + reportAgeMillis
+                              : 0)
+                      .build());
     }
 
-    /** A lease counts from the report, so that no delay on its way can extend it. */
     private void sendAcknowledgement(Optional<RoundDirective> directive) {
       if (!response.isReady()) {
         return;
@@ -188,14 +214,7 @@ public final class Subscriptions {
               .setMinIntervalMillis((int) children.getMinHeartbeatInterval().toMillis())
               .setAgeRound(ageRound)
               .setAgeMillis(getRoundAgeMillis());
-      directive.ifPresent(
-          next -> view.setDirective(next.toBuilder().setReportSentAtNanos(reportSentAtNanos)));
-      if (view.getDirective().getLeaseMillis() > 0) {
-        long reportAgeMillis =
-            TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - reportReceivedAtNanos);
-        view.getDirectiveBuilder()
-            .setLeaseMillis(view.getDirective().getLeaseMillis() + reportAgeMillis);
-      }
+      directive.ifPresent(view::setDirective);
       sentNotice = role.createNotice(member);
       if (!sentNotice.equals(HostNotice.getDefaultInstance())) {
         view.setNotice(sentNotice);

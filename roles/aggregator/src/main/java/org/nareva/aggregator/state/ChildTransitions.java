@@ -180,7 +180,7 @@ final class ChildTransitions {
 
   /** Requires that the header's total covers every release that its site reserved before. */
   private static GroupState raiseHighestHeader(GroupState state, Child site, Signed signedHeader) {
-    Signed highest = state.getHighestHeadersMap().get(site.getId());
+    Signed highest = state.getHighestHeaders().getBySiteMap().get(site.getId());
     long highestTotal = highest == null ? 0 : SiteHeader.parse(highest).getTotalSpent();
     Header header = SiteHeader.parse(signedHeader);
     if (header.getTotalSpent() - header.getCost() < highestTotal) {
@@ -188,7 +188,10 @@ final class ChildTransitions {
           Reason.STALE_TOTAL,
           "the total of %s omits a release that it sent earlier".formatted(site.getId()));
     }
-    return state.toBuilder().putHighestHeaders(site.getId(), signedHeader).build();
+    return state.toBuilder()
+        .setHighestHeaders(
+            state.getHighestHeaders().toBuilder().putBySite(site.getId(), signedHeader))
+        .build();
   }
 
   private static void requireNotRefused(Child child) {

@@ -105,7 +105,8 @@ public final class LostReceipts {
   }
 
   private static long getRecordedRound(GroupState state, String siteId) {
-    return SiteHeader.parse(state.getHighestHeadersOrDefault(siteId, Signed.getDefaultInstance()))
+    return SiteHeader.parse(
+            state.getHighestHeaders().getBySiteOrDefault(siteId, Signed.getDefaultInstance()))
         .getRound();
   }
 }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntFunction;
 import org.nareva.aggregator.v1.Child;
@@ -40,6 +41,13 @@ public final class NationalTally {
   /** The regions that have neither delivered nor dropped out. */
   private final Map<String, RegionProgress> pendingRegions = new HashMap<>();
 
+  private final int receiptCount;
+
+  /**
+   * The regions without which the receipts miss the floor, although returning sites could reach it.
+   */
+  private final List<String> indispensableIds;
+
   /** Whether any site may have paid, as far as the national leader knows. */
   final boolean isPaid;
 
@@ -65,6 +73,16 @@ public final class NationalTally {
         pendingRegions.put(region.getId(), readProgress(region, report, roundNumber));
       }
     }
+    receiptCount = countSites(RegionProgress::getAcceptedSiteCount);
+    int possibleCount = countSites(RegionProgress::getPossibleSiteCount);
+    indispensableIds =
+        List.copyOf(
+            Maps.filterValues(
+                    pendingRegions,
+                    lost ->
+                        receiptCount - lost.getAcceptedSiteCount() < floor
+                            && possibleCount - lost.getPossibleSiteCount() >= floor)
+                .keySet());
     isPaid =
         inputs.liveness().reports().values().stream()
                 .map(ChildReport::getProgress)
@@ -98,13 +116,27 @@ public final class NationalTally {
    */
   public RoundDirective createDirective(
       String regionId, Map<String, Duration> contactAges, long nowNanos) {
-    var directive =
-        RoundDirective.newBuilder().setRound(roundNumber).setSealRule(selectSealRule(regionId));
+    return createDirectives(contactAges, nowNanos).apply(regionId);
+  }
+
+  /** As {@link #createDirective}, with the work that all regions share done once. */
+  public Function<String, RoundDirective> createDirectives(
+      Map<String, Duration> contactAges, long nowNanos) {
+    RoundDirective lease = createLease(contactAges, nowNanos);
+    return regionId -> {
+      RoundDirective.Builder directive =
+          denial.isEmpty() && !pendingRegions.containsKey(regionId)
+              ? RoundDirective.newBuilder()
+                  .setDenial("the national tier has closed this region's list")
+              : lease.toBuilder();
+      return directive.setRound(roundNumber).setSealRule(selectSealRule(regionId)).build();
+    };
+  }
+
+  private RoundDirective createLease(Map<String, Duration> contactAges, long nowNanos) {
+    var directive = RoundDirective.newBuilder();
     if (denial.isPresent()) {
       return directive.setDenial(denial.get()).build();
-    }
-    if (!pendingRegions.containsKey(regionId)) {
-      return directive.setDenial("the national tier has closed this region's list").build();
     }
     Duration remainingTime = Duration.ofNanos(lastGrantNanos - nowNanos);
     if (!remainingTime.isPositive()) {
@@ -147,17 +179,10 @@ public final class NationalTally {
    * reach the floor even after the loss of any other region that the round could survive.
    */
   private SealRule selectSealRule(String regionId) {
-    int receiptCount = countSites(RegionProgress::getAcceptedSiteCount);
     if (receiptCount < floor) {
       return isPaid ? SealRule.SEAL_WITH_ALL_SITES : SealRule.SEAL_WITHOUT_ABSENT_SITES;
     }
-    int possibleCount = countSites(RegionProgress::getPossibleSiteCount);
-    boolean hasMargin =
-        Maps.filterKeys(pendingRegions, id -> !id.equals(regionId)).values().stream()
-            .allMatch(
-                lost ->
-                    receiptCount - lost.getAcceptedSiteCount() >= floor
-                        || possibleCount - lost.getPossibleSiteCount() < floor);
+    boolean hasMargin = indispensableIds.stream().allMatch(regionId::equals);
     return hasMargin ? SealRule.SEAL_WITHOUT_SILENT_SITES : SealRule.SEAL_WITHOUT_ABSENT_SITES;
   }
 

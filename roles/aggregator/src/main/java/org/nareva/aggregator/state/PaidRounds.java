@@ -68,7 +68,7 @@ public final class PaidRounds {
 
   /** Returns whether the national tier has recorded a site's release in its current round. */
   static boolean hasRecordedHeader(GroupState state) {
-    return state.getHighestHeadersMap().values().stream()
+    return state.getHighestHeaders().getBySiteMap().values().stream()
         .anyMatch(header -> SiteHeader.parse(header).getRound() == state.getRound().getNumber());
   }
 

@@ -164,7 +164,7 @@ public final class RoundHistory {
   /** Returns the history of each site that {@code roster} lists or that has signed a spend. */
   public static Map<String, SiteHistory> createSiteHistories(GroupState state, Roster roster) {
     Set<String> siteIds = new HashSet<>(state.getHistory().getSitesMap().keySet());
-    siteIds.addAll(state.getHighestHeadersMap().keySet());
+    siteIds.addAll(state.getHighestHeaders().getBySiteMap().keySet());
     roster.getSites().forEach(site -> siteIds.add(site.id()));
     List<MissedRounds> losses =
         state.getMissedRoundsList().stream().filter(missed -> !missed.getIsInterrupted()).toList();
@@ -203,7 +203,8 @@ public final class RoundHistory {
   private static SiteHistory.Builder createSiteHistory(
       GroupState state, String siteId, List<MissedRounds> losses, long allowance) {
     Header header =
-        SiteHeader.parse(state.getHighestHeadersOrDefault(siteId, Signed.getDefaultInstance()));
+        SiteHeader.parse(
+            state.getHighestHeaders().getBySiteOrDefault(siteId, Signed.getDefaultInstance()));
     SiteHistory.Builder history =
         state.getHistory().getSitesOrDefault(siteId, SiteHistory.getDefaultInstance()).toBuilder();
     long totalSpent = Math.max(history.getTotalSpent(), header.getTotalSpent());

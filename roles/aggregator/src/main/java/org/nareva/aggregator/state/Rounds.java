@@ -57,7 +57,7 @@ public final class Rounds {
   public static RoundView addChildFields(RoundView view, GroupState state, String childId) {
     RoundView.Builder result = view.toBuilder();
     result.setLastLostRound(LostReceipts.getLastLostRound(state));
-    Optional.ofNullable(state.getHighestHeadersMap().get(childId))
+    Optional.ofNullable(state.getHighestHeaders().getBySiteMap().get(childId))
         .ifPresent(result::setHighestHeader);
     for (Child child : state.getRound().getChildrenList()) {
       if (child.getId().equals(childId)) {

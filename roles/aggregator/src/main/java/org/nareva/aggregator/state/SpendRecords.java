@@ -63,7 +63,8 @@ public final class SpendRecords {
   public static HeaderBatchReply createBatchReply(GroupState state, HeaderBatch batch) {
     HeaderBatchReply.Builder reply = HeaderBatchReply.newBuilder();
     for (Signed header : batch.getHeadersList()) {
-      if (!header.equals(state.getHighestHeadersMap().get(SiteHeader.parse(header).getSiteId()))) {
+      if (!header.equals(
+          state.getHighestHeaders().getBySiteMap().get(SiteHeader.parse(header).getSiteId()))) {
         reply.addStaleHeaders(header);
       }
     }
@@ -174,8 +175,8 @@ public final class SpendRecords {
       GroupState state,
       String siteId,
       RangeMap<Long, UnrecordedRounds> gaps) {
-    if (state.containsHighestHeaders(siteId)) {
-      record.addHeaders(state.getHighestHeadersOrThrow(siteId));
+    if (state.getHighestHeaders().containsBySite(siteId)) {
+      record.addHeaders(state.getHighestHeaders().getBySiteOrThrow(siteId));
     }
     gaps.asMapOfRanges()
         .forEach(

@@ -8,6 +8,7 @@ import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.MissedRounds;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.aggregator.v1.SiteHeaders;
 import org.nareva.documents.SiteHeader;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.HeaderBatch;
@@ -29,18 +30,18 @@ public final class SpendTransitions {
   /** National tier: records each header that continues its site's highest one. */
   static GroupState recordHeaders(GroupState state, HeaderBatch batch) {
     Rounds.requireCollecting(state.getRound(), batch.getRound());
-    GroupState.Builder next = state.toBuilder();
+    SiteHeaders.Builder next = state.getHighestHeaders().toBuilder();
     for (Signed document : batch.getHeadersList()) {
       Header header = SiteHeader.parse(document);
       Header highest =
           SiteHeader.parse(
-              next.getHighestHeadersOrDefault(header.getSiteId(), Signed.getDefaultInstance()));
+              next.getBySiteOrDefault(header.getSiteId(), Signed.getDefaultInstance()));
       if (header.getRound() > highest.getRound()
           && header.getTotalSpent() - header.getCost() >= highest.getTotalSpent()) {
-        next.putHighestHeaders(header.getSiteId(), document);
+        next.putBySite(header.getSiteId(), document);
       }
     }
-    return next.build();
+    return state.toBuilder().setHighestHeaders(next).build();
   }
 
   /** National tier: repairs the record of a group restored from a backup of the current round. */

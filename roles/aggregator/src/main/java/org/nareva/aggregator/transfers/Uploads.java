@@ -37,8 +37,8 @@ import org.nareva.transport.Refusals;
 import org.nareva.transport.ServerLimits;
 
 /**
- * The upload streams in progress: at most one for each child and {@link #MAX_STREAMS} in all. A
- * stream buffers one flow-control window, so memory does not grow with the number of children.
+ * The upload streams in progress: at most one for each child and {@link #MAX_STREAMS} in a region.
+ * A stream buffers one flow-control window, so memory does not grow with the number of children.
  */
 final class Uploads {
   private static final int MAX_STREAMS = 160;
@@ -95,7 +95,7 @@ final class Uploads {
   }
 
   private synchronized @Nullable UploadStream addStream(UploadStream stream) {
-    if (streams.containsKey(stream.childId) ? stream.isCopy : streams.size() >= MAX_STREAMS) {
+    if (streams.containsKey(stream.childId) ? stream.isCopy : isFull()) {
       throw new RefusedException(Reason.BUSY, streams.size() + " uploads are in progress");
     }
     if (!isMonitoring) {
@@ -103,6 +103,11 @@ final class Uploads {
       Thread.ofVirtual().name("upload-monitor").start(this::monitorStreams);
     }
     return streams.put(stream.childId, stream);
+  }
+
+  /** The national tier's window shrinks with the number of regions, so that all fit at once. */
+  private boolean isFull() {
+    return replica.tier == Tier.REGIONAL && streams.size() >= MAX_STREAMS;
   }
 
   private synchronized void removeStream(UploadStream stream) {

@@ -44,7 +44,7 @@ public final class ShareRelay {
 
   public List<Header> verifyHeaders(String regionId, List<Signed> documents, RoundSpec spec) {
     // A recorded header's signature was verified before its commit.
-    Map<String, Signed> recorded = replica.getState().getHighestHeadersMap();
+    Map<String, Signed> recorded = replica.getState().getHighestHeaders().getBySiteMap();
     List<Header> headers =
         SiteHeader.verifyRegion(
             regionId,

@@ -12,6 +12,7 @@ import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Reassignment;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.aggregator.v1.SiteHeaders;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Assignment;
 import org.nareva.protocol.v1.Header;
@@ -180,7 +181,10 @@ class AssignmentTransitionsTest {
   @Test
   void undeliveredRoundIsCoveredOnlyIfEveryOtherHostCoversIt() {
     Signed header = TestGroup.createOffer(1, "c0", 1, 100).getHeaders(0);
-    GroupState adopted = GroupState.newBuilder().putHighestHeaders("c0", header).build();
+    GroupState adopted =
+        GroupState.newBuilder()
+            .mergeHighestHeaders(SiteHeaders.newBuilder().putBySite("c0", header).build())
+            .build();
     SpendRecord standby = SpendRecords.createHostRecord(region.state, adopted, "c0");
     assertThat(SpendRecords.needsOtherHosts(region.state, createLostRecord())).isTrue();
 

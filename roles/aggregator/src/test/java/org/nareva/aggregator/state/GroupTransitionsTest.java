@@ -62,7 +62,8 @@ class GroupTransitionsTest {
     Offer first = createOffer(1, "first", 1, COST);
     region.apply(createReserve(first));
     region.openWithSpec(2, 9, 8);
-    assertThat(region.state.getHighestHeadersMap()).containsEntry("c0", first.getHeaders(0));
+    assertThat(region.state.getHighestHeaders().getBySiteMap())
+        .containsEntry("c0", first.getHeaders(0));
     region.assertRefused(createReserve(createOffer(2, "again", 1, COST)), Reason.STALE_TOTAL);
     region.apply(createReserve(createOffer(2, "again", 1, 2 * COST)));
   }

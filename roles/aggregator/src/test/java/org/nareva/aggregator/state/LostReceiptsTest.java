@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.nareva.aggregator.v1.SiteHeaders;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Signed;
@@ -79,8 +80,8 @@ class LostReceiptsTest {
             .build();
     group.state =
         group.state.toBuilder()
-            .putHighestHeaders("c0", header)
-            .putHighestHeaders("c1", header)
+            .mergeHighestHeaders(SiteHeaders.newBuilder().putBySite("c0", header).build())
+            .mergeHighestHeaders(SiteHeaders.newBuilder().putBySite("c1", header).build())
             .build();
   }
 

@@ -86,8 +86,10 @@ class RoundHistoryTest {
     state.addMissedRoundsBuilder().setFirstRound(5).setLastRound(5).setIsInterrupted(true);
     for (int round : new int[] {2, 4}) {
       Header header = Header.newBuilder().setRound(round).setTotalSpent(7).build();
-      state.putHighestHeaders(
-          "region-0-site-" + round, Signed.newBuilder().setBody(header.toByteString()).build());
+      state
+          .getHighestHeadersBuilder()
+          .putBySite(
+              "region-0-site-" + round, Signed.newBuilder().setBody(header.toByteString()).build());
     }
 
     assertThat(RoundHistory.createSiteHistories(state.build(), roster))
