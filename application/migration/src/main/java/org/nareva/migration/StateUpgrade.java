@@ -1,5 +1,6 @@
 package org.nareva.migration;
 
+import org.nareva.protocol.v1.Signed;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import java.util.List;
 import org.nareva.aggregator.state.Commands;
@@ -26,7 +27,7 @@ final class StateUpgrade {
                 DiscardUnknownFieldsParser.wrap(GroupState.parser()), old.toByteString())
             .toBuilder()
             .setFormatVersion(Commands.FORMAT_VERSION);
-    state.getHighestHeadersBuilder().putAllBySite(old.getHighestHeadersMap());
+    old.getHighestHeadersMap().forEach((siteId, header) -> state.getHighestHeadersBuilder().putBySite(siteId, Rounds.parseCommitted(Signed.parser(), header.toByteString())));
     STEPS.forEach(step -> step.upgrade(tier, old, state));
     return state.build();
   }
