@@ -14,6 +14,7 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nareva.masking.Ring;
 
 /** Checks the arithmetic, and the lemmas of docs/design/quantization.md on exact distributions. */
 class QuantizerTest {
@@ -28,7 +29,7 @@ class QuantizerTest {
     int[] values = {value, belowTie, belowTie + 1, -belowTie, -belowTie - 1};
     int[] expected = Arrays.stream(values).map(each -> divideToNearest(each, step)).toArray();
 
-    new Quantizer(step).quantizeRange(values, 0, values.length);
+    applyQuantizer(values, step);
     assertThat(values).isEqualTo(expected);
   }
 
@@ -141,7 +142,7 @@ class QuantizerTest {
 
     Distribution quantizeValues(int step) {
       int[] values = IntStream.rangeClosed(min, max).toArray();
-      new Quantizer(step).quantizeRange(values, 0, values.length);
+      applyQuantizer(values, step);
       var result = new Distribution(values[0], values[values.length - 1]);
       for (int i = 0; i < values.length; i++) {
         result.masses[values[i] - result.min] += masses[i];
@@ -165,5 +166,14 @@ class QuantizerTest {
     private double getMass(int value) {
       return value < min || value > max ? 0 : masses[value - min];
     }
+  }
+
+  private static void applyQuantizer(int[] values, int step) {
+    int[] padded = Arrays.copyOf(values, Ring.getPaddedLength(values.length));
+    int[] noise = new int[Ring.DEGREE];
+    for (int start = 0; start < padded.length; start += Ring.DEGREE) {
+      NoiseStream.addAndQuantizeBlock(padded, start, noise, 1.0 / step);
+    }
+    System.arraycopy(padded, 0, values, 0, values.length);
   }
 }

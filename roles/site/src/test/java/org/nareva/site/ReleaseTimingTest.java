@@ -29,7 +29,6 @@ import org.nareva.config.PrivacyUnit;
 import org.nareva.documents.RoundSpec;
 import org.nareva.model.ModelFile;
 import org.nareva.model.Trainer;
-import org.nareva.privacy.Release;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundView;
@@ -37,10 +36,12 @@ import org.nareva.protocol.v1.Spec;
 import org.nareva.records.synthetic.SyntheticRecords;
 import org.nareva.site.ledger.TrainingOutcome;
 import org.nareva.site.release.ReleaseSchedule;
+import org.nareva.site.release.RoundedUpdates;
 import org.nareva.site.training.SlowTrialException;
 import org.nareva.site.training.TimedTask;
 import org.nareva.site.training.TrainerTrial;
 import org.nareva.site.training.Training;
+import org.nareva.site.training.TrainingInput;
 import org.nareva.site.training.TrainingPlan;
 import org.nareva.site.training.UnpaidTrainingLimit;
 import org.nareva.tensors.FloatTensors;
@@ -166,9 +167,12 @@ class ReleaseTimingTest {
             model.layout(),
             duration,
             /* sharesCores= */ true);
-    int[] rounded = new int[Release.getLength(DIMENSION)];
+    long[] rounded;
     try (var training = new Training(config, plan)) {
-      training.computeRoundedUpdate(model, 1, rounded, ReleaseSchedule.create(duration, DIMENSION));
+      var schedule = ReleaseSchedule.create(duration, DIMENSION);
+      rounded =
+          RoundedUpdates.readValues(
+              training.computeRoundedUpdate(TrainingInput.wrap(model), 1, schedule), DIMENSION, 1);
     }
     assertThat(rounded[0]).as("the intercept's change, for a rate under one half").isNegative();
   }

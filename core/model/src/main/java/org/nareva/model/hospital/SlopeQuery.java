@@ -5,9 +5,9 @@ import java.util.Map;
 import java.util.Optional;
 import org.nareva.records.CompactRecords;
 import org.nareva.records.EncodedRecord;
-import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.MetadataNumbers;
+import org.nareva.tensors.TensorInfo;
 
 /**
  * Asks sites whether the model's calibration slope on their records exceeds {@code candidate}. The
@@ -27,7 +27,7 @@ public record SlopeQuery(double candidate) {
   private static final int BISECTION_COUNT = 40;
 
   /** Returns the query in the metadata of {@code model}, if it has one. */
-  public static Optional<SlopeQuery> findIn(FloatTensors model) throws InvalidTensorFileException {
+  public static Optional<SlopeQuery> findIn(TensorInfo model) throws InvalidTensorFileException {
     return model.metadata().containsKey(CANDIDATE)
         ? Optional.of(createFromStored(MetadataNumbers.parseNonNegative(model, CANDIDATE)))
         : Optional.empty();
