@@ -1,12 +1,12 @@
 package org.nareva.migration;
 
-import org.nareva.protocol.v1.Signed;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import java.util.List;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.protocol.v1.Signed;
 
 /** Converts a group's state of format 4. Every replica must get the same result. */
 final class StateUpgrade {
@@ -27,7 +27,13 @@ final class StateUpgrade {
                 DiscardUnknownFieldsParser.wrap(GroupState.parser()), old.toByteString())
             .toBuilder()
             .setFormatVersion(Commands.FORMAT_VERSION);
-    old.getHighestHeadersMap().forEach((siteId, header) -> state.getHighestHeadersBuilder().putBySite(siteId, Rounds.parseCommitted(Signed.parser(), header.toByteString())));
+    old.getHighestHeadersMap()
+        .forEach(
+            (siteId, header) ->
+                state
+                    .getHighestHeadersBuilder()
+                    .putBySite(
+                        siteId, Rounds.parseCommitted(Signed.parser(), header.toByteString())));
     STEPS.forEach(step -> step.upgrade(tier, old, state));
     return state.build();
   }
