@@ -163,10 +163,17 @@ def check_versions(history):
             yield "O12 audit_failed", command["t"], command["output"][-300:]
 
 
+def parse_training_hash(signed_record):
+    """Returns the hash of the file that the next spec names: a record's delta, training copy or weights."""
+    record = parse_message(parse_message(bytes.fromhex(signed_record))[1][0])
+    return parse_message((record[36] or record[18] or record[6])[0])[1][0].hex()
+
+
 def check_contents(history):
     setup, versions = history.setup, history.get_versions()
     weights = {event["sha"]: event["values"] for event in history["weights"]}
     manifests = {event["version"]: event for event in history["manifest"]}
+    training_hashes = {event["version"]: parse_training_hash(event["content"]) for event in history["signed_record"]}
     failure_coordinates = {event["version"]: event["value"] for event in history["failure_coordinate"]}
     failed_payloads = {
         row["payload"] for row in history["ledger"] if row["training"] in "FO" and setup["unit"] == "hospital"
@@ -204,7 +211,9 @@ def check_contents(history):
                     time,
                     f"{label}: floor {manifest['floor']} of {manifest['checked_in']}, {manifest['key_count']} keys",
                 )
-            if {manifest["round"], *manifest["header_rounds"]} != {round_number} or previous_weights not in (
+            if {manifest["round"], *manifest["header_rounds"]} != {round_number} or training_hashes.get(
+                number - 1
+            ) not in (
                 None,
                 manifest["model_hash"],
             ):

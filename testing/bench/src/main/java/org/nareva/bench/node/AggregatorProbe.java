@@ -1,5 +1,6 @@
 package org.nareva.bench.node;
 
+import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
@@ -23,14 +24,13 @@ import org.nareva.transport.ServerLimits;
  * Reports an aggregator's events to the runner.
  *
  * <p>In a round with an {@code uploading} trigger it also splits each upload's first chunk in two,
- * so that even a payload of one chunk is seen partly stored.
+ * so that even a payload of one chunk is seen partly stored. That includes other groups' triggers, for a standby.
  */
 final class AggregatorProbe implements Consumer<AggregatorEvent>, ServerInterceptor {
   private final RunnerConnection runner;
   private final String nodeId;
   private final String groupId;
   private final Workload workload;
-  private final Set<Long> uploadTriggerRounds;
 
   AggregatorProbe(RunnerConnection runner, Member self, Workload workload) {
     this(runner, self.id(), self.group(), workload);
@@ -43,12 +43,6 @@ final class AggregatorProbe implements Consumer<AggregatorEvent>, ServerIntercep
     this.nodeId = nodeId;
     this.groupId = groupId;
     this.workload = workload;
-    this.uploadTriggerRounds =
-        workload.faults().stream()
-            .filter(fault -> fault.trigger() instanceof Fault.Uploading)
-            .filter(fault -> fault.getTriggerGroupId().equals(groupId))
-            .map(fault -> (long) fault.round())
-            .collect(Collectors.toUnmodifiableSet());
   }
 
   @Override
@@ -105,7 +99,7 @@ final class AggregatorProbe implements Consumer<AggregatorEvent>, ServerIntercep
       public void onMessage(Q message) {
         if (message instanceof UploadChunk chunk
             && chunk.getOffset() == 0
-            && uploadTriggerRounds.contains(chunk.getRound())) {
+            && hasUploadTrigger(chunk.getRound(), _ -> true)) {
           ByteString data = chunk.getData();
           int half = data.size() / 2;
           super.onMessage((Q) chunk.toBuilder().setData(data.substring(0, half)).build());
@@ -118,8 +112,14 @@ final class AggregatorProbe implements Consumer<AggregatorEvent>, ServerIntercep
     };
   }
 
+  private boolean hasUploadTrigger(long round, Predicate<String> isTriggerGroup) {
+    return workload.faults().stream()
+        .filter(fault -> fault.round() == round && fault.trigger() instanceof Fault.Uploading)
+        .anyMatch(fault -> isTriggerGroup.test(fault.getTriggerGroupId()));
+  }
+
   private boolean isHoldPoint(AggregatorEvent.UploadProgressed upload) {
-    return uploadTriggerRounds.contains(upload.round())
+    return hasUploadTrigger(upload.round(), groupId::equals)
         && upload.offset() >= computeHoldOffset(upload.size())
         && upload.offset() < upload.size();
   }
