@@ -6,6 +6,10 @@ enum Fault {
   REPEAT_MESSAGE(0.05),
   DELAY_MESSAGE(0.02),
   CHANGE_LEADER(0.03),
+  /** A regional group stops for up to 20 s, soon after a commit. */
+  STOP_REGION(0.006),
+  /** As {@link #STOP_REGION}, but the group only loses the national tier. */
+  DETACH_REGION(0.006),
   REPEAT_PROPOSAL(0.1),
   DELAY_PROPOSAL(0.05),
   SKEW_CLOCK(0.005),

@@ -38,6 +38,20 @@ final class Federation {
           /* maxRounds= */ 0,
           /* startPaused= */ false);
 
+  /** The product's own timeouts, and a deadline that leaves time for a move. */
+  private static final Schedule STANDBY_SCHEDULE =
+      new Schedule(
+          Duration.ofMillis(PERIOD_MILLIS),
+          /* deadline= */ Duration.ofSeconds(25),
+          /* grace= */ Duration.ofSeconds(5),
+          /* checkInWindow= */ null,
+          /* siteTimeout= */ null,
+          /* maxRounds= */ 0,
+          /* startPaused= */ false);
+
+  /** Whether the national leader moves regions. */
+  final boolean hasStandbys;
+
   final Roster roster;
   final Map<String, Identity> identities = new HashMap<>();
   final Map<String, SiteStateMachine> siteMachines = new HashMap<>();
@@ -48,7 +62,13 @@ final class Federation {
   final Map<String, SiteStateMachine> uncappedMachines = new HashMap<>();
 
   Federation(Path path, List<Integer> regionSizes) {
-    Settings settings = Settings.create(DIMENSION, BUDGET, Roster.MIN_REGION_SITES, SCHEDULE);
+    this(path, regionSizes, /* hasStandbys= */ false);
+  }
+
+  Federation(Path path, List<Integer> regionSizes, boolean hasStandbys) {
+    this.hasStandbys = hasStandbys;
+    Schedule schedule = hasStandbys ? STANDBY_SCHEDULE : SCHEDULE;
+    Settings settings = Settings.create(DIMENSION, BUDGET, Roster.MIN_REGION_SITES, schedule);
     FederationDirectory directory =
         Provisioner.create(FederationFile.createLocal(settings, regionSizes, 1, 1), path);
     roster = directory.loadNode("national-0").getRoster();

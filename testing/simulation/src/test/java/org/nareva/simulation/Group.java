@@ -7,12 +7,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.state.Assignments;
 import org.nareva.aggregator.state.GroupTransitions;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;
@@ -39,6 +42,10 @@ final class Group {
   private @Nullable Leader leader;
   private long openedAtMillis;
   private int term;
+  private int commitsUntilLoss;
+  private long outageStartMillis;
+  private long stoppedUntilMillis;
+  private long detachedUntilMillis;
 
   Group(World world, String id, Tier tier) {
     this.world = world;
@@ -62,6 +69,48 @@ final class Group {
       throw createNotLeader();
     }
     return leader;
+  }
+
+  /** Returns the part of {@link #discoverLeader} that serves the sites of {@code regionId}. */
+  RegionalLeader discoverLeader(String regionId) {
+    return ((RegionalLeader) discoverLeader()).getRegionLeader(regionId);
+  }
+
+  /** Returns the national leader, as a call from this group finds it. */
+  NationalLeader discoverNationalLeader() {
+    if (!isConnected()) {
+      throw new RefusedException(Reason.BUSY, id + " does not reach the national tier");
+    }
+    return (NationalLeader) world.national.discoverLeader();
+  }
+
+  boolean isConnected() {
+    return scheduler.getNowMillis() >= Math.max(stoppedUntilMillis, detachedUntilMillis);
+  }
+
+  long getOutageAgeMillis() {
+    return isConnected() ? 0 : scheduler.getNowMillis() - outageStartMillis;
+  }
+
+  /** Starts an endless outage soon after {@code commitCount} further commits. */
+  void scheduleLoss(int commitCount) {
+    commitsUntilLoss = commitCount;
+  }
+
+  /** Stops every replica, or else only cuts the group off from the national tier. */
+  private void startOutage(boolean isStopped, long durationMillis) {
+    scheduler.traceEvent(
+        "%s is %s for %d ms", id, isStopped ? "stopped" : "detached", durationMillis);
+    outageStartMillis = scheduler.getNowMillis() - getOutageAgeMillis();
+    long endMillis = scheduler.getNowMillis() + durationMillis;
+    if (isStopped) {
+      stoppedUntilMillis = Math.max(stoppedUntilMillis, endMillis);
+      deposeLeader();
+      deposedLeaders.forEach(Leader::stop);
+      deposedLeaders.clear();
+    } else {
+      detachedUntilMillis = Math.max(detachedUntilMillis, endMillis);
+    }
   }
 
   /** Returns the state after {@code command}, its refusal, or NOT_LEADER for an unknown outcome. */
@@ -90,9 +139,12 @@ final class Group {
   private void commitCommand(
       Leader proposer, Command command, CompletableFuture<GroupState> result) {
     String label =
-        "%s commits %s%s round=%d %s"
+        "%s%s commits %s%s round=%d %s"
             .formatted(
                 proposer.name,
+                command.getAdoptedRegionId().isEmpty()
+                    ? ""
+                    : " for " + command.getAdoptedRegionId(),
                 isLeader(proposer) ? "" : "(deposed) ",
                 command.getKindCase(),
                 command.getRound(),
@@ -110,8 +162,10 @@ final class Group {
       result.completeExceptionally(refusal);
       return;
     }
-    scheduler.traceEvent("%s -> %s", label, state.getRound().getPhase());
+    Round round = Assignments.getRegionState(state, command.getAdoptedRegionId()).getRound();
+    scheduler.traceEvent("%s -> %s %s", label, round.getPhase(), command.getMoveTo());
     world.oracle.checkGroup(id, state);
+    injectOutage(command);
     if (state.getRound().getNumber() != previous.getRound().getNumber()) {
       openedAtMillis = scheduler.getNowMillis();
     }
@@ -130,6 +184,24 @@ final class Group {
       leader.applyState(state, openedAtMillis);
     }
     result.complete(state);
+  }
+
+  /** The few moments between a seal and its summary's acceptance get many opportunities. */
+  private void injectOutage(Command command) {
+    if (--commitsUntilLoss == 0) {
+      scheduler.scheduleEvent(
+          scheduler.random.nextInt(100),
+          () -> startOutage(scheduler.random.nextBoolean(), Integer.MAX_VALUE));
+    }
+    int opportunityCount = tier == Tier.NATIONAL ? 0 : command.hasSeal() ? 20 : 1;
+    for (Fault fault : List.of(Fault.STOP_REGION, Fault.DETACH_REGION)) {
+      if (IntStream.range(0, opportunityCount).anyMatch(_ -> scheduler.injectFault(fault, id))) {
+        int durationMillis = scheduler.random.nextInt(20_000);
+        scheduler.scheduleEvent(
+            scheduler.random.nextInt(200),
+            () -> startOutage(fault == Fault.STOP_REGION, durationMillis));
+      }
+    }
   }
 
   private void injectIdleFailover() {
@@ -157,6 +229,10 @@ final class Group {
 
   /** The new leader's state comes from the snapshot and the log, as after a restart. */
   private void electLeader() {
+    if (scheduler.getNowMillis() < stoppedUntilMillis) {
+      scheduler.scheduleEvent(stoppedUntilMillis - scheduler.getNowMillis(), this::electLeader);
+      return;
+    }
     GroupState restored = Rounds.parseCommitted(GroupState.parser(), snapshot);
     for (Command command : entriesAfterSnapshot) {
       try {
@@ -176,7 +252,7 @@ final class Group {
     leader =
         tier == Tier.NATIONAL
             ? new NationalLeader(world, this, name)
-            : new RegionalLeader(world, this, name);
+            : new RegionalLeader(world, this, name, id, null);
     // A replica that has restarted counts the round's time from its replay.
     leader.applyState(
         state, scheduler.random.nextInt(4) == 0 ? scheduler.getNowMillis() : openedAtMillis);

@@ -17,6 +17,7 @@ import org.nareva.aggregator.state.GroupTransitions;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
@@ -119,7 +120,7 @@ abstract class Leader {
         clockSkewMillis == 0 ? clock.getTimeToDeadline().toMillis() + 1 : RETRY_DELAY_MILLIS);
   }
 
-  private void recordActivity(String childId) {
+  final void recordActivity(String childId) {
     if (detector.recordActivity(childId, getNowNanos())) {
       raiseSignal();
     }
@@ -133,12 +134,12 @@ abstract class Leader {
     return TimeUnit.MILLISECONDS.toNanos(scheduler.getNowMillis());
   }
 
-  final void stop() {
+  void stop() {
     loop.cancel();
     reconcileActions(Set.of());
   }
 
-  final void applyState(GroupState next, long nextOpenedAtMillis) {
+  void applyState(GroupState next, long nextOpenedAtMillis) {
     boolean newRound = next.getRound().getNumber() != state.getRound().getNumber();
     if (newRound) {
       openedAtMillis = nextOpenedAtMillis;
@@ -146,11 +147,14 @@ abstract class Leader {
     if (newRound || next.getRound().getPhase() != state.getRound().getPhase()) {
       phaseStartedAtMillis = scheduler.getNowMillis();
     }
+    if (!next.getRound().getAssignment().equals(state.getRound().getAssignment())) {
+      reconcileActions(Set.of());
+    }
     state = next;
     raiseSignal();
   }
 
-  final CompletableFuture<GroupState> commitCommand(Command command) {
+  CompletableFuture<GroupState> commitCommand(Command command) {
     return group.proposeCommand(this, command);
   }
 
@@ -159,11 +163,11 @@ abstract class Leader {
     if (detector.recordReport(childId, report, getNowNanos())) {
       raiseSignal();
     }
-    return CompletableFuture.completedFuture(
-        completeView(
-            Rounds.addChildFields(Rounds.createView(state.getRound()), state, childId),
-            childId,
-            report));
+    return CompletableFuture.completedFuture(completeView(createView(childId), childId, report));
+  }
+
+  final RoundView createView(String childId) {
+    return Rounds.addChildFields(Rounds.createView(state.getRound()), state, childId);
   }
 
   /** Returns whether the offer is already accepted. */
@@ -175,7 +179,7 @@ abstract class Leader {
     Round round = state.getRound();
     Rounds.requireCollecting(round, offer.getRound());
     Child child = Rounds.getChild(round, childId);
-    if (child.getOffer().equals(offer) && !child.hasRefusal()) {
+    if (group.tier == Tier.REGIONAL && Rounds.hasReserved(child, offer) && !child.hasRefusal()) {
       return CompletableFuture.completedFuture(false);
     }
     Command.Builder command = Commands.forChild(offer.getRound(), childId);
@@ -222,10 +226,14 @@ abstract class Leader {
 
   /** Mirrors the client: reserves and uploads at one replica, until there is a receipt. */
   static CompletableFuture<Boolean> deliverOffer(
-      Task task, Group parent, String childId, Offer offer, Supplier<Payload> payloadReader) {
+      Task task,
+      Supplier<Leader> discovery,
+      String childId,
+      Offer offer,
+      Supplier<Payload> payloadReader) {
     return task.retryOperation(
         () -> {
-          Leader target = parent.discoverLeader();
+          Leader target = discovery.get();
           return task.callOnce(childId + " Reserve", () -> target.handleReserve(childId, offer))
               .thenCompose(
                   accepted -> {
@@ -244,7 +252,7 @@ abstract class Leader {
       return false;
     }
     Child child = Rounds.getChild(state.getRound(), childId);
-    return child.getAccepted() && child.getOffer().equals(offer);
+    return child.getAccepted() && Rounds.hasReserved(child, offer);
   }
 
   private void reconcileActions(Set<Action> required) {

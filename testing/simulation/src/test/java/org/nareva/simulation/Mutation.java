@@ -1,5 +1,7 @@
 package org.nareva.simulation;
 
+import java.util.List;
+import java.util.EnumSet;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.state.GroupTransitions;
 import org.nareva.aggregator.state.Rounds;
@@ -26,12 +28,20 @@ enum Mutation {
   FAILOVER_DROPS_ACCEPTANCE(Rule.P6_RECEIPT),
   FAILOVER_DROPS_VERSION(Rule.MONOTONIC_VERSIONS),
   IGNORE_LEASE(Rule.P9_FRESH_GRANT),
+  MOVE_DROPS_RECEIPT(Rule.P6_RECEIPT),
+  MOVE_REOPENS_LIST(Rule.P3_ONE_SUMMARY),
+  DELETE_PAYLOAD_AT_RECEIPT(Rule.P6_STANDBY),
+  NEVER_MOVE(Rule.P6_STANDBY),
   NEVER_SEAL(Rule.PROGRESS);
 
   final Rule expectedRule;
 
   Mutation(Rule expectedRule) {
     this.expectedRule = expectedRule;
+  }
+
+  boolean needsStandbys() {
+    return EnumSet.range(IGNORE_LEASE, NEVER_MOVE).contains(this);
   }
 
   /** Returns {@link GroupTransitions#apply}, altered by {@code mutation} unless that is null. */
@@ -46,8 +56,12 @@ enum Mutation {
           .mergeHighestHeaders(next.getHighestHeaders())
           .build();
     }
-    if (mutation == NEVER_SEAL && command.hasSeal()) {
+    if ((mutation == NEVER_SEAL && command.hasSeal())
+        || (mutation == NEVER_MOVE && command.hasMoveTo())) {
       return state;
+    }
+    if ((mutation == MOVE_DROPS_RECEIPT || mutation == MOVE_REOPENS_LIST) && command.hasMoveTo()) {
+      return GroupTransitions.apply(tier, dropReceipt(mutation, state, command.getChildId()), command);
     }
     GroupState next = GroupTransitions.apply(tier, state, command);
     Round.Builder mutated = next.getRound().toBuilder();
@@ -66,6 +80,20 @@ enum Mutation {
       return next;
     }
     return next.toBuilder().setRound(mutated).build();
+  }
+
+  /** Drops a region's first receipt: before its list is committed, or else with that list. */
+  private static GroupState dropReceipt(Mutation mutation, GroupState state, String regionId) {
+    GroupState.Builder altered = state.toBuilder();
+    for (Child.Builder region : altered.getRoundBuilder().getChildrenBuilderList()) {
+      if (region.getId().equals(regionId)
+          && !region.getAccepted()
+          && region.hasOffer() == (mutation == MOVE_REOPENS_LIST)) {
+        List<String> siteIds = region.getReceiptSiteIdsList().stream().skip(1).toList();
+        region.clearOffer().clearReceiptSiteIds().addAllReceiptSiteIds(siteIds);
+      }
+    }
+    return altered.build();
   }
 
   /** Returns the state that a new leader restores, altered by {@code mutation}. */

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,6 +14,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.state.Action;
+import org.nareva.aggregator.state.AssignmentPolicy;
+import org.nareva.aggregator.state.Assignments;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.NationalPolicy;
@@ -34,9 +37,11 @@ import org.nareva.documents.Unmasking;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Approvals;
+import org.nareva.protocol.v1.Assignment;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.HostNotice;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
@@ -53,6 +58,7 @@ import org.nareva.tensors.IntStore;
 final class NationalLeader extends Leader {
   private static final int KEY_REFRESH_MILLIS = 500;
 
+  private final Map<String, AssignmentPolicy.Availability> availabilities = new TreeMap<>();
   private @Nullable NationalTally tally;
   private long keyRound;
   private PaidRounds.@Nullable KeyReport keyReport;
@@ -82,14 +88,47 @@ final class NationalLeader extends Leader {
             world.roster,
             keyRound == NationalPolicy.getKeyRound(state) ? keyReport : null,
             /* reachesRegion= */ true,
-            liveness,
+            Assignments.dropStaleReports(state.getRound(), liveness),
             TimeUnit.MILLISECONDS.toNanos(openedAtMillis),
             TimeUnit.MILLISECONDS.toNanos(phaseStartedAtMillis),
             clock);
     if (!StoragePolicy.isBeforeSpec(state.getRound())) {
       tally = new NationalTally(state, inputs, /* hasBlockedDisk= */ false);
     }
-    return NationalPolicy.decide(state, inputs);
+    Set<Action> actions = new LinkedHashSet<>(NationalPolicy.decide(state, inputs));
+    List<Command> moves = AssignmentPolicy.decideMoves(state.getRound(), inputs, availabilities);
+    if (!moves.isEmpty()) {
+      actions.removeIf(Action.Propose.class::isInstance);
+      for (Command move : moves) {
+        recordActivity(move.getChildId());
+        actions.add(new Action.Propose(move));
+      }
+    }
+    return actions;
+  }
+
+  /** Only a region's assignee counts as its voice, and gets its directive. */
+  CompletableFuture<RoundView> handleGroupReport(
+      String regionId, String groupId, ChildReport report) {
+    Assignment assignment = Assignments.getAssignment(state.getRound(), regionId);
+    boolean isAssignee = Assignments.getAssigneeId(regionId, assignment).equals(groupId);
+    if (regionId.equals(groupId) && world.federation.hasStandbys) {
+      AssignmentPolicy.Availability previous = availabilities.get(groupId);
+      AssignmentPolicy.Availability next =
+          AssignmentPolicy.recordReport(previous, report, getNowNanos());
+      availabilities.put(groupId, next);
+      if (previous == null || previous.sinceNanos() != next.sinceNanos() || !isAssignee) {
+        raiseSignal();
+      }
+    }
+    HostNotice notice =
+        HostNotice.newBuilder()
+            .addAllAdoptedRegionIds(Assignments.listAdoptedIds(state.getRound(), groupId))
+            .build();
+    return (isAssignee
+            ? handleReport(regionId, report)
+            : CompletableFuture.completedFuture(createView(regionId)))
+        .thenApply(view -> view.toBuilder().setNotice(notice).build());
   }
 
   @Override

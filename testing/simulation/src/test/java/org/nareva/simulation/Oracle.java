@@ -19,6 +19,7 @@ import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.config.Roster;
+import org.nareva.protocol.v1.Assignment;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.ManifestRegion;
@@ -58,6 +59,11 @@ final class Oracle {
   private final Map<String, Long> reportedTotals = new HashMap<>();
   private final Map<RegionRound, Set<Signed>> receipts = new HashMap<>();
   private final Map<RegionRound, Round> regionalRounds = new HashMap<>();
+  private final Map<RegionRound, Set<Signed>> summaryLists = new HashMap<>();
+
+  /** The rounds in which a region has been at a standby, or has moved. */
+  private final Set<RegionRound> movedRounds = new HashSet<>();
+
   private final Map<ByteString, Integer> manifestIndexes = new HashMap<>();
   private final Map<Signed, Integer> unmaskedManifestIndexes = new HashMap<>();
   private final Map<ByteString, Artifacts> artifactsByVersion = new HashMap<>();
@@ -115,8 +121,14 @@ final class Oracle {
         reportedTotal);
   }
 
-  void checkPayment(String regionId, long round) {
-    for (String groupId : List.of(regionId, Roster.NATIONAL_GROUP)) {
+  void checkPayment(Group grantor, String regionId, long round) {
+    scheduler.checkRule(
+        Rule.P9_FRESH_GRANT,
+        grantor.getOutageAgeMillis() < 2000,
+        "a site pays %d ms after %s lost the national tier",
+        grantor.getOutageAgeMillis(),
+        grantor.id);
+    for (String groupId : List.of(formatStateId(grantor.id, regionId), Roster.NATIONAL_GROUP)) {
       long ageMillis =
           scheduler.getNowMillis()
               - closingMillis.getOrDefault(
@@ -190,15 +202,27 @@ final class Oracle {
 
   /** Checks a group's state after a commit or a restore. */
   void checkGroup(String groupId, GroupState state) {
+    checkState(groupId, state);
+    new TreeMap<>(state.getAdoptedRegionsMap())
+        .forEach((regionId, adopted) -> checkState(formatStateId(groupId, regionId), adopted));
+  }
+
+  private static String formatStateId(String groupId, String regionId) {
+    return groupId.equals(regionId) ? groupId : groupId + "/" + regionId;
+  }
+
+  private void checkState(String groupId, GroupState state) {
     GroupState previous = previousStates.getOrDefault(groupId, state);
     previousStates.put(groupId, state);
     Round round = state.getRound();
     Round before = previous.getRound();
+    // A move voids a group's own seal or refusal.
+    boolean hasMoved = round.getAssignment().getNumber() > before.getAssignment().getNumber();
     scheduler.checkRule(
         Rule.MONOTONIC_ROUNDS,
         round.getNumber() > before.getNumber()
             || (round.getNumber() == before.getNumber()
-                && round.getPhaseValue() >= before.getPhaseValue()
+                && (hasMoved || round.getPhaseValue() >= before.getPhaseValue())
                 && (before.getSpec().isEmpty() || before.getSpec().equals(round.getSpec()))),
         "%s goes back from round %d in %s, or replaces its spec",
         groupId,
@@ -207,13 +231,17 @@ final class Oracle {
     if (round.getPhaseValue() > Phase.PHASE_COLLECTING_VALUE) {
       closingMillis.putIfAbsent(
           new RegionRound(groupId, round.getNumber()), scheduler.getNowMillis());
+    } else {
+      closingMillis.remove(new RegionRound(groupId, round.getNumber()));
     }
     List<Signed> accepted = getAcceptedHeaders(round);
     checkList(accepted, round.getNumber());
     if (round.getPhase() == Phase.PHASE_SEALED) {
       checkSiteCount(accepted.size(), MIN_SITE_COUNT, "the sealed list of " + groupId);
     }
-    if (round.getNumber() == before.getNumber() && before.getPhase() == Phase.PHASE_SEALED) {
+    if (round.getNumber() == before.getNumber()
+        && before.getPhase() == Phase.PHASE_SEALED
+        && !hasMoved) {
       scheduler.checkRule(
           Rule.P6_RECEIPT,
           accepted.equals(getAcceptedHeaders(before)),
@@ -221,20 +249,63 @@ final class Oracle {
           groupId);
     }
     if (groupId.equals(Roster.NATIONAL_GROUP)) {
+      checkRegions(before, round);
       checkVersions(previous.getVersionsList(), state.getVersionsList());
-    } else {
+    } else if (federation.roster.getRegionIds().contains(groupId)) {
       RegionRound key = new RegionRound(groupId, round.getNumber());
       regionalRounds.put(key, round);
       checkReceipts(key);
     }
   }
 
+  private void checkRegions(Round before, Round national) {
+    for (int index = 0; index < national.getChildrenCount(); index++) {
+      Child region = national.getChildren(index);
+      RegionRound key = new RegionRound(region.getId(), national.getNumber());
+      Assignment assignment = region.getAssignment();
+      boolean hasMoved =
+          before.getNumber() == national.getNumber()
+              && !assignment.equals(before.getChildren(index).getAssignment());
+      if (hasMoved) {
+        scheduler.incrementCounter(
+            assignment.getStandbyId().isEmpty()
+                ? "region moved home"
+                : assignment.getIsListFinal()
+                    ? "region moved with a final list"
+                    : assignment.getRequiredSiteIdsCount() > 0
+                        ? "region moved with receipts"
+                        : "region moved");
+      }
+      if (hasMoved || !assignment.getStandbyId().isEmpty()) {
+        movedRounds.add(key);
+      }
+      if (region.hasOffer()) {
+        Set<Signed> list = Set.copyOf(region.getOffer().getHeadersList());
+        scheduler.checkRule(
+            Rule.P3_ONE_SUMMARY,
+            summaryLists.computeIfAbsent(key, _ -> list).equals(list),
+            "%s may upload a second list",
+            key);
+        checkReceipts(key);
+      }
+    }
+  }
+
   private void checkReceipts(RegionRound key) {
+    Set<Signed> holders = receipts.getOrDefault(key, Set.of());
+    scheduler.checkRule(
+        Rule.P6_RECEIPT,
+        summaryLists.getOrDefault(key, holders).containsAll(holders),
+        "the summary of %s omits a site that holds a receipt",
+        key);
+    if (movedRounds.contains(key)) {
+      return;
+    }
     Round round = regionalRounds.get(key);
     List<Signed> accepted = getAcceptedHeaders(round);
     scheduler.checkRule(
         Rule.P6_RECEIPT,
-        accepted.containsAll(receipts.getOrDefault(key, Set.of())),
+        accepted.containsAll(holders),
         "%s omits a site that holds a receipt",
         key);
     scheduler.checkRule(
@@ -286,10 +357,12 @@ final class Oracle {
       lastCompleteRound = version.getRound();
     }
     for (ManifestRegion region : artifacts.manifest().getRegionsList()) {
-      Round round = regionalRounds.get(new RegionRound(region.getRegionId(), version.getRound()));
+      RegionRound key = new RegionRound(region.getRegionId(), version.getRound());
       scheduler.checkRule(
           Rule.P6_RECEIPT,
-          region.getHeadersList().equals(getAcceptedHeaders(round)),
+          movedRounds.contains(key)
+              ? Set.copyOf(region.getHeadersList()).equals(summaryLists.get(key))
+              : region.getHeadersList().equals(getAcceptedHeaders(regionalRounds.get(key))),
           "version %d does not list exactly the sites that %s accepted",
           version.getNumber(),
           region.getRegionId());

@@ -40,7 +40,8 @@ final class Scheduler {
   private long nextSequence;
 
   /** Appends to {@code trace} unless it is null. */
-  Scheduler(long seed, @Nullable Mutation mutation, @Nullable List<String> trace) {
+  Scheduler(
+      long seed, boolean hasStandbys, @Nullable Mutation mutation, @Nullable List<String> trace) {
     this.random = new SplittableRandom(seed);
     this.mutation = mutation;
     this.trace = trace;
@@ -50,11 +51,15 @@ final class Scheduler {
       }
     }
     // A site that has lost its ledger relies on its region to have recorded every release.
-    if (random.nextInt(4) == 0) {
+    if (random.nextInt(4) == 0 || hasStandbys) {
       faultProbabilities.remove(Fault.ROLL_BACK_LEDGER);
       faultProbabilities.remove(Fault.WIPE_LEDGER);
     } else {
       faultProbabilities.remove(Fault.SECOND_SPEC);
+    }
+    if (!hasStandbys) {
+      faultProbabilities.remove(Fault.STOP_REGION);
+      faultProbabilities.remove(Fault.DETACH_REGION);
     }
     traceEvent("seed=%d mutation=%s faults=%s", seed, mutation, faultProbabilities.keySet());
   }

@@ -6,11 +6,14 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.state.Assignments;
 import org.nareva.client.RoundSubscription;
 import org.nareva.config.Member;
+import org.nareva.config.Schedule;
 import org.nareva.documents.PayloadKind;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.ShareSealing;
@@ -21,6 +24,7 @@ import org.nareva.masking.Ring;
 import org.nareva.privacy.Release;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Assignment;
 import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.GrantRequest;
@@ -43,15 +47,17 @@ import org.nareva.site.ledger.LedgerState;
  */
 final class SimulatedSite {
   private static final int HEARTBEAT_INTERVAL_MILLIS = 400;
+  private static final int SEARCH_INTERVAL_MILLIS = 500;
 
   /** The data directory: ledger rows in order of insertion, and the outbox. */
   private record Disk(List<LedgerEntry> entries, @Nullable Payload payload) {}
+
+  private record Grant(Group group, long expiryNanos) {}
 
   private final World world;
   private final Scheduler scheduler;
   private final Member member;
   private final String id;
-  private final Group region;
   private final SiteStateMachine machine;
 
   /** Every content that the disk has had, for rollbacks. The last is the current one. */
@@ -64,11 +70,16 @@ final class SimulatedSite {
   private ChildReport outcome;
   private RoundProgress progress;
   private int drawCount;
+  private long payloadRound;
+  private Task search;
+  private long assignmentRound;
+  private Assignment assignment;
+  private long answeredAtMillis;
+  private boolean isDetached;
 
-  SimulatedSite(World world, Member member, Group region) {
+  SimulatedSite(World world, Member member) {
     this.world = world;
     this.member = member;
-    this.region = region;
     scheduler = world.scheduler;
     id = member.id();
     Federation federation = world.federation;
@@ -82,6 +93,10 @@ final class SimulatedSite {
   void start() {
     heartbeat = new Task(scheduler);
     worker = new Task(scheduler);
+    search = new Task(scheduler);
+    assignmentRound = 0;
+    assignment = Assignment.getDefaultInstance();
+    answeredAtMillis = scheduler.getNowMillis();
     view = RoundView.getDefaultInstance();
     outcome = ChildReport.getDefaultInstance();
     ledger = LedgerState.EMPTY;
@@ -90,6 +105,45 @@ final class SimulatedSite {
       ledger = new LedgerState(ledger.totalSpent(), null, 0, null, 0);
     }
     sendHeartbeats();
+    if (world.federation.hasStandbys) {
+      searchAssignment();
+    }
+  }
+
+  private Group getAssignee() {
+    return world.regions.get(Assignments.getAssigneeId(member.group(), assignment));
+  }
+
+  private RegionalLeader discoverLeader() {
+    return getAssignee().discoverLeader(member.group());
+  }
+
+  /** Asks the other hosts while the assignee is silent, or has lost the national tier. */
+  private void searchAssignment() {
+    boolean isSilent =
+        scheduler.getNowMillis() - answeredAtMillis >= Schedule.SEARCH_DELAY.toMillis();
+    for (Group host : world.listHosts(member.group())) {
+      if ((isSilent || isDetached) && !host.equals(getAssignee())) {
+        search.runOperation(
+            () ->
+                search.callOnce(
+                    id + " GetStatus",
+                    () ->
+                        CompletableFuture.completedFuture(
+                            ((RegionalLeader) host.discoverLeader()).getRound(member.group()))),
+            round -> followAssignment(round.getNumber(), round.getAssignment()),
+            _ -> {});
+      }
+    }
+    search.runAfter(SEARCH_INTERVAL_MILLIS, this::searchAssignment);
+  }
+
+  private void followAssignment(long round, Assignment next) {
+    if (round > assignmentRound
+        || (round == assignmentRound && next.getNumber() > assignment.getNumber())) {
+      assignmentRound = round;
+      assignment = next;
+    }
   }
 
   private void sendHeartbeats() {
@@ -100,10 +154,23 @@ final class SimulatedSite {
             .build();
     heartbeat.runOperation(
         () ->
-            heartbeat.callWithRetry(
-                id + " Report", () -> region.discoverLeader().handleReport(id, report)),
-        answer -> {
-          if (RoundSubscription.isLater(answer, view)) {
+            heartbeat.retryOperation(
+                () -> {
+                  Group host = getAssignee();
+                  return heartbeat
+                      .callOnce(
+                          id + " Report",
+                          () -> host.discoverLeader(member.group()).handleReport(id, report))
+                      .thenApply(answer -> Map.entry(host.id, answer));
+                }),
+        reply -> {
+          RoundView answer = reply.getValue();
+          answeredAtMillis = scheduler.getNowMillis();
+          isDetached = answer.getNotice().getIsDetached();
+          followAssignment(answer.getRound(), answer.getAssignment());
+          if (Assignments.getAssigneeId(member.group(), answer.getAssignment())
+                  .equals(reply.getKey())
+              && RoundSubscription.isLater(answer, view)) {
             adoptView(world.adversary.rewriteView(member, answer));
           }
           heartbeat.runAfter(
@@ -114,6 +181,9 @@ final class SimulatedSite {
 
   private void adoptView(RoundView later) {
     boolean newRound = later.getRound() > view.getRound();
+    boolean restartsRound =
+        later.getAssignment().getNumber() != view.getAssignment().getNumber()
+            && !(outcome.hasRefusal() && outcome.getFinishedRound() == later.getRound());
     view =
         scheduler.injectFault(Fault.HIDE_HIGHEST_HEADER, id)
             ? later.toBuilder().clearHighestHeader().build()
@@ -122,7 +192,8 @@ final class SimulatedSite {
     if (scheduler.mutation == Mutation.SKIP_ADOPTION) {
       view = view.toBuilder().clearHighestHeader().build();
     }
-    if (newRound) {
+    deletePayload(SiteStateMachine.getLastSettledRound(view));
+    if (newRound || restartsRound) {
       worker.cancel();
       worker = new Task(scheduler);
       progress = RoundProgress.start(view.getRound());
@@ -130,6 +201,12 @@ final class SimulatedSite {
     } else if (SiteStateMachine.isClosed(view.getRound(), view)) {
       // The grace period for a receipt that is in transit.
       scheduler.scheduleEvent(1000, worker::cancel);
+    }
+  }
+
+  private void deletePayload(long settledRound) {
+    if (getDisk().payload() != null && payloadRound <= settledRound) {
+      diskHistory.add(new Disk(getDisk().entries(), null));
     }
   }
 
@@ -178,11 +255,10 @@ final class SimulatedSite {
     worker.runOperation(
         () ->
             worker.callWithRetry(
-                id + " RequestGrant",
-                () -> ((RegionalLeader) region.discoverLeader()).handleGrantRequest(id, request)),
-        expiryNanos -> {
-          if (TimeUnit.MILLISECONDS.toNanos(scheduler.getNowMillis()) < expiryNanos) {
-            world.oracle.checkPayment(region.id, round);
+                id + " RequestGrant", () -> requestGrantAt(getAssignee(), request)),
+        grant -> {
+          if (TimeUnit.MILLISECONDS.toNanos(scheduler.getNowMillis()) < grant.expiryNanos()) {
+            world.oracle.checkPayment(grant.group(), member.group(), round);
             recordRelease(draw);
           } else {
             scheduler.incrementCounter("grant expired");
@@ -190,6 +266,13 @@ final class SimulatedSite {
           }
         },
         this::declineRound);
+  }
+
+  private CompletableFuture<Grant> requestGrantAt(Group group, GrantRequest request) {
+    return group
+        .discoverLeader(member.group())
+        .handleGrantRequest(id, request)
+        .thenApply(expiryNanos -> new Grant(group, expiryNanos));
   }
 
   private void recordRelease(SiteAction.Draw draw) {
@@ -227,6 +310,7 @@ final class SimulatedSite {
     Signed signed = SiteHeader.sign(world.federation.identities.get(id), header);
     world.oracle.checkDraw(signed, spec.getMessage(), release, masked, getDurableHeaders());
     diskHistory.add(new Disk(getDisk().entries(), payload));
+    payloadRound = spec.getRound();
     if (injectCrash("between the payload and the ledger")) {
       return;
     }
@@ -244,13 +328,17 @@ final class SimulatedSite {
       return;
     }
     worker.runOperation(
-        () -> Leader.deliverOffer(worker, region, id, offer, () -> sendPayload(offer)),
+        () ->
+            Leader.deliverOffer(worker, this::discoverLeader, id, offer, () -> sendPayload(offer)),
         _ -> {
-          world.oracle.recordReceipt(region.id, entry.signedHeader());
+          world.oracle.recordReceipt(member.group(), entry.signedHeader());
+          if (scheduler.mutation == Mutation.DELETE_PAYLOAD_AT_RECEIPT) {
+            deletePayload(offer.getRound());
+          }
           if (!injectCrash("before the receipt is recorded")) {
             Receipt receipt = Receipt.newBuilder().setRound(offer.getRound()).build();
             insertEntry(new LedgerEntry(entry.origin(), entry.signedHeader(), "", receipt));
-            scheduleAction();
+            continueWith(progress.withDelivery());
           }
         },
         this::declineRound);
@@ -293,6 +381,7 @@ final class SimulatedSite {
       return false;
     }
     heartbeat.cancel();
+    search.cancel();
     worker.cancel();
     world.oracle.recordHighestHeader(id, Signed.getDefaultInstance());
     if (scheduler.injectFault(Fault.WIPE_LEDGER, id)) {

@@ -65,6 +65,9 @@ class SimulationTest {
           .contains(
               "commit of a deposed leader",
               "header adopted",
+              "region moved with receipts",
+              "region moved with a final list",
+              "region moved home",
               "holder refused: CONFLICTING_MANIFEST",
               "holder refused: UNKNOWN_ROUND_KEY",
               "site declined: BUDGET_EXHAUSTED",
@@ -89,6 +92,8 @@ class SimulationTest {
   void oracleDetectsMutation(Mutation mutation) {
     Optional<Outcome> detection =
         LongStream.range(0, MAX_SEEDS_PER_MUTATION)
+            .filter(
+                seed -> mutation.needsStandbys() == selectFederation(federations, seed).hasStandbys)
             .mapToObj(seed -> runSchedule(federations, seed, mutation, null))
             .filter(
                 outcome ->
@@ -116,9 +121,12 @@ class SimulationTest {
   }
 
   private static List<Federation> createFederations(Path directory) {
-    return List.of(
-        new Federation(directory.resolve("one-region"), List.of(10)),
-        new Federation(directory.resolve("two-regions"), List.of(10, 8)));
+    var oneRegion = new Federation(directory.resolve("one-region"), List.of(10));
+    var twoRegions = new Federation(directory.resolve("two-regions"), List.of(10, 8));
+    // Its schedules take several times as long.
+    var standbys =
+        new Federation(directory.resolve("standbys"), List.of(10, 9, 8), /* hasStandbys= */ true);
+    return List.of(oneRegion, twoRegions, standbys, twoRegions, oneRegion, twoRegions, oneRegion, twoRegions);
   }
 
   private static Outcome runSchedule(
@@ -126,9 +134,14 @@ class SimulationTest {
       long seed,
       @Nullable Mutation mutation,
       @Nullable List<String> trace) {
-    Scheduler scheduler = new Scheduler(seed, mutation, trace);
-    new World(scheduler, candidates.get(Math.floorMod(seed, candidates.size()))).runSchedule();
+    Federation federation = selectFederation(candidates, seed);
+    Scheduler scheduler = new Scheduler(seed, federation.hasStandbys, mutation, trace);
+    new World(scheduler, federation).runSchedule();
     return new Outcome(seed, scheduler.getViolation(), scheduler.counters);
+  }
+
+  private static Federation selectFederation(List<Federation> candidates, long seed) {
+    return candidates.get(Math.floorMod(seed, candidates.size()));
   }
 
   private static Path writeTrace(long seed) throws IOException {
