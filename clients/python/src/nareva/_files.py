@@ -4,18 +4,21 @@ import contextlib
 import os
 import stat
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
+from typing import BinaryIO
 
 
-def replace_file(path: str | os.PathLike[str], content: bytes) -> None:
-    """Write content to path, following symbolic links. A failure leaves the previous file."""
+@contextlib.contextmanager
+def open_replacement(path: str | os.PathLike[str]) -> Iterator[BinaryIO]:
+    """Yield a file that replaces path, following symbolic links. A failure leaves path as it is."""
     target = Path(path).resolve()
     if target.exists() and not target.is_file():
         raise OSError(f"{path} is not a regular file")
     with tempfile.TemporaryDirectory(dir=target.parent, prefix=".nareva-") as directory:
         temporary_path = Path(directory, "content")
         with temporary_path.open("wb") as file:
-            file.write(content)
+            yield file
             file.flush()
             os.fsync(file.fileno())
         if target.exists():

@@ -10,6 +10,7 @@ import json
 import re
 import warnings
 from collections.abc import Collection, Hashable, Mapping
+from pathlib import Path
 from typing import Any, Protocol, runtime_checkable
 
 import numpy as np
@@ -21,7 +22,6 @@ Weights = dict[str, NDArray[np.float32]]
 _TIED_WEIGHTS_KEY = "tied_weights"
 _FROZEN_TENSORS_KEY = "frozen_tensors"
 _TENSOR_ORDER_KEY = "tensor_order"
-_HEADER_LENGTH_SIZE = 8
 # The national tier refuses a model that does not freeze these names.
 _RUNNING_STATISTIC = re.compile(
     r"((running|moving)_|\._)(mean|var|variance)(:\d+)?$|(^|[./])batch_stats[./]"
@@ -35,12 +35,12 @@ class Module(Protocol):
     def state_dict(self, *, keep_vars: bool) -> Mapping[str, Any]: ...
 
 
-def decode_weights(content: bytes) -> tuple[Weights, dict[str, str]]:
+def read_weights(path: Path) -> tuple[Weights, dict[str, str]]:
     """Return a file's arrays in their saved order, and the stored name of each tied name."""
-    weights = safetensors.numpy.load(content)
-    # The library reads metadata only from a path.
-    header_end = _HEADER_LENGTH_SIZE + int.from_bytes(content[:_HEADER_LENGTH_SIZE], "little")
-    metadata = json.loads(content[_HEADER_LENGTH_SIZE:header_end]).get("__metadata__") or {}
+    with safetensors.safe_open(path, framework="numpy") as file:  # type: ignore[no-untyped-call, unused-ignore]
+        stored_names = file.keys()
+        weights: Weights = {name: file.get_tensor(name) for name in stored_names}
+        metadata = file.metadata() or {}
     ties: dict[str, str] = json.loads(metadata.get(_TIED_WEIGHTS_KEY, "{}"))
     weights |= {name: weights[stored_name] for name, stored_name in ties.items()}
     names = [*json.loads(metadata.get(_TENSOR_ORDER_KEY, "[]")), *sorted(weights)]

@@ -1,11 +1,13 @@
 """A client of the HTTP read API that verifies signatures, hashes and the order of versions."""
 
 import contextlib
+import hashlib
 import http.client
 import ipaddress
 import os
 import re
 import ssl
+import tempfile
 import urllib.error
 import urllib.parse
 import urllib.request
@@ -13,17 +15,19 @@ import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, BinaryIO, TypeVar
 
 from nareva._description import compute_hash, describe_manifest, describe_record
-from nareva._files import replace_file
+from nareva._files import open_replacement
 from nareva._messages import InvalidAnswerError, parse_message
+from nareva._progress import show_progress
 from nareva._seen import ConflictError, SeenVersions
 from nareva._signatures import Roster, verify_certificate, verify_record, verify_roster
-from nareva._tensors import decode_weights
+from nareva._tensors import read_weights
 from nareva.trainer import Weights
 
 _MAX_DOCUMENT_SIZE = 64 << 20
+_CHUNK_SIZE = 1 << 20
 _MAX_VERSION_NUMBER = 10**18 - 1
 _MAX_ERROR_SIZE = 500
 _ROOT_KEY_VARIABLE = "NAREVA_ROOT_PUBLIC_KEY"
@@ -128,14 +132,19 @@ class ModelReader:
 
     def load_weights(self, version: Version) -> Weights:
         """Download the weights of version, and return them as arrays by name."""
-        weights, _ = decode_weights(self._download_weights(version))
+        with tempfile.TemporaryDirectory(prefix="nareva-") as directory:
+            path = Path(directory, "model.safetensors")
+            with path.open("wb") as file:
+                self._download_weights(version, file)
+            weights, _ = read_weights(path)
         return weights
 
     def save_weights(self, version: Version, path: str | os.PathLike[str]) -> None:
         """Download the safetensors file of version. path changes only if its hash is right."""
-        replace_file(path, self._download_weights(version))
+        with open_replacement(path) as file:
+            self._download_weights(version, file)
 
-    def _download_weights(self, version: Version) -> bytes:
+    def _download_weights(self, version: Version, file: BinaryIO) -> None:
         if version.risk_calibration:
             warnings.warn(
                 f"version {version.number} has risk_calibration '{version.risk_calibration}': "
@@ -143,18 +152,30 @@ class ModelReader:
                 "your patients' rates; see 'nareva model evaluate' and 'nareva model recalibrate'",
                 stacklevel=3,
             )
-        return self._read_from_any(lambda endpoint: self._fetch_weights(endpoint, version))
+        self._read_from_any(lambda endpoint: self._fetch_weights(endpoint, version, file))
 
-    def _fetch_weights(self, endpoint: str, version: Version) -> bytes:
+    def _fetch_weights(self, endpoint: str, version: Version, file: BinaryIO) -> None:
         path = f"models/{version.number}/weights"
+        size = version.weights_size
+        digest = hashlib.sha256()
+        file.seek(0)
+        file.truncate()
         try:
-            return self._fetch_file(endpoint, path, version.weights_hash, version.weights_size)
+            with self._open_path(endpoint, path) as response, show_progress(size) as update:
+                while chunk := response.read(_CHUNK_SIZE):
+                    if file.tell() + len(chunk) > size:
+                        raise InvalidAnswerError(f"{path} exceeds {size} bytes")
+                    digest.update(chunk)
+                    file.write(chunk)
+                    update(file.tell())
         except urllib.error.HTTPError as error:
             if error.code == http.HTTPStatus.NOT_FOUND:
                 # The file is lost only if this endpoint has the version's record.
                 with _require_version(version.number):
                     self._fetch_bytes(endpoint, f"models/{version.number}/record")
             raise
+        if digest.hexdigest() != version.weights_hash:
+            raise InvalidAnswerError(f"{path} does not have SHA-256 {version.weights_hash}")
 
     def _fetch_latest(self, endpoint: str) -> Version:
         while True:
@@ -303,12 +324,16 @@ class ModelReader:
         _require_hash(content, expected_hash, path)
         return content
 
-    def _fetch_bytes(self, endpoint: str, path: str, max_size: int = _MAX_DOCUMENT_SIZE) -> bytes:
+    def _open_path(self, endpoint: str, path: str) -> http.client.HTTPResponse:
         request = urllib.request.Request(f"{endpoint}/v1/{path}")
         if self._token is not None:
             request.add_unredirected_header("Authorization", f"Bearer {self._token}")
-        with self._opener.open(request, timeout=self._timeout) as response:
-            content: bytes = response.read(max_size + 1)
+        response: http.client.HTTPResponse = self._opener.open(request, timeout=self._timeout)
+        return response
+
+    def _fetch_bytes(self, endpoint: str, path: str, max_size: int = _MAX_DOCUMENT_SIZE) -> bytes:
+        with self._open_path(endpoint, path) as response:
+            content = response.read(max_size + 1)
         if len(content) > max_size:
             raise InvalidAnswerError(f"{path} exceeds {max_size} bytes")
         return content

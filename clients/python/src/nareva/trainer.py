@@ -9,14 +9,14 @@ from pathlib import Path
 from numpy.typing import ArrayLike
 from safetensors.numpy import save_file
 
-from nareva._files import replace_file
+from nareva._files import open_replacement
 from nareva._tensors import (
     Module,
     Weights,
     convert_weights,
-    decode_weights,
     encode_weights,
     is_tied,
+    read_weights,
 )
 
 __all__ = ["TrainingTask", "Weights", "run_trainer", "save_weights"]
@@ -76,13 +76,15 @@ def save_weights(
     Every version keeps the tensors named in frozen bit for bit. The default is a PyTorch module's
     buffers and its parameters without requires_grad. Running statistics are always frozen.
     """
-    replace_file(path, encode_weights(weights, frozen))
+    content = encode_weights(weights, frozen)
+    with open_replacement(path) as file:
+        file.write(content)
 
 
 def load_task() -> tuple[TrainingTask, dict[str, str]]:
     """Return the site's task, and the stored name of each tied name."""
     records = os.environ.get("NAREVA_RECORDS")
-    weights, ties = decode_weights(Path(get_variable("NAREVA_MODEL")).read_bytes())
+    weights, ties = read_weights(Path(get_variable("NAREVA_MODEL")))
     task = TrainingTask(
         weights=weights,
         records=Path(records) if records else None,

@@ -127,9 +127,6 @@ public final class DeltaOptimizer {
 
   private Version.Builder writeFiles(DeltaHeader header, ModelPaths next, Path deltaFile)
       throws IOException {
-    for (Path file : List.of(next.weights(), next.optimizerState(), deltaFile)) {
-      Files.deleteIfExists(file);
-    }
     try (var weights = new HashedFile(next.weights());
         var state = new HashedFile(next.optimizerState());
         var delta = new HashedFile(deltaFile)) {

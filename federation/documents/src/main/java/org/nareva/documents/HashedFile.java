@@ -18,7 +18,7 @@ import org.nareva.protocol.v1.BlobRef;
 import org.nareva.tensors.ChannelChunks;
 
 /**
- * A new file that many threads write by position, while its own thread hashes the complete prefix.
+ * A file that many threads write by position, while its own thread hashes the complete prefix.
  * SHA-256 is serial, so it would otherwise follow the last write. The file is not fsynced.
  */
 public final class HashedFile implements Closeable {
@@ -33,10 +33,11 @@ public final class HashedFile implements Closeable {
 
   private long completeSize;
 
+  /** Creates or empties {@code file}. */
   public HashedFile(Path file) throws IOException {
     channel =
         FileChannel.open(
-            file, StandardOpenOption.CREATE_NEW, StandardOpenOption.READ, StandardOpenOption.WRITE);
+            file, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.READ, StandardOpenOption.WRITE);
   }
 
   public FileChannel getChannel() {

@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Holds the newest model in a file named by its hash. The file's length is the download's offset.
- * It is never fsynced, because the hash is checked in every round. Thread-safe.
+ * It is never fsynced, because the hash is checked in every round. One fetch runs at a time.
  *
  * <p>Weights that have a delta are computed from the held ones, if that takes fewer bytes.
  */
@@ -59,9 +59,8 @@ final class ModelCache {
   private record Verification(BlobRef file, FileStamp stamp, long timeNanos) {}
 
   private final Path directory;
-  private final Lock fetchLock = new ReentrantLock();
 
-  /** Guarded by {@code fetchLock}. Only a prefetch sets it, and only the next fetch uses it. */
+  /** Only a prefetch sets it, and only the next fetch uses it. */
   private @Nullable Verification prefetched;
 
   /** The size of the model whose fetch failed on the disk, or 0 after a repair. */
@@ -92,31 +91,28 @@ final class ModelCache {
    */
   void fetchModel(Version version, BlobRef model, Source source)
       throws IOException, InterruptedException {
-    fetchLock.lockInterruptibly();
-    try {
-      Verification known = prefetched;
-      prefetched = null;
-      if (known == null
-          || !known.file().equals(model)
-          || !known.stamp().equals(FileStamp.read(getPath(model)))
-          || System.nanoTime() - known.timeNanos() > VERIFICATION_VALIDITY.toNanos()) {
-        obtainModel(version, model, source);
-      }
-    } finally {
-      fetchLock.unlock();
+    boolean isVerified = isPrefetched(model);
+    prefetched = null;
+    if (!isVerified) {
+      obtainModel(version, model, source);
     }
   }
 
-  /** As {@link #fetchModel} for the weights, ahead of the round that needs them. */
+  /** As {@link #fetchModel} for the weights, unless a round has already had this or a later version. */
   void prefetchWeights(Version version, Source source) throws IOException, InterruptedException {
-    fetchLock.lockInterruptibly();
-    try {
-      BlobRef weights = version.getWeights();
+    BlobRef weights = version.getWeights();
+    Version held = readHeldRecord();
+    if (!held.hasWeights() || held.getNumber() < version.getNumber() || (held.equals(version) && FileStamp.read(getPath(weights)).size() < weights.getSize())) {
       fetchModel(version, weights, source);
       prefetched = new Verification(weights, FileStamp.read(getPath(weights)), System.nanoTime());
-    } finally {
-      fetchLock.unlock();
     }
+  }
+
+  private boolean isPrefetched(BlobRef model) {
+    return prefetched != null
+        && prefetched.file().equals(model)
+        && prefetched.stamp().equals(FileStamp.read(getPath(model)))
+        && System.nanoTime() - prefetched.timeNanos() < VERIFICATION_VALIDITY.toNanos();
   }
 
   private void obtainModel(Version version, BlobRef model, Source source)

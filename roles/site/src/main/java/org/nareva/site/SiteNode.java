@@ -49,7 +49,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A running site. It has four virtual threads: the subscription, the {@link StorageMonitor}, a
- * worker for the open round, and a supervisor that ends each worker before it deletes that round's
+ * worker for the open round or else the {@link ModelPrefetcher}, and a supervisor that ends each worker before it deletes that round's
  * payload and starts the next. A platform thread watches its records, if it has one.
  */
 public final class SiteNode implements AutoCloseable {
@@ -67,6 +67,7 @@ public final class SiteNode implements AutoCloseable {
   private static final Duration INTERRUPT_INTERVAL = Duration.ofMillis(200);
 
   private final SiteContext site;
+  private final ModelPrefetcher prefetcher;
   private final String siteId;
   private final DirectoryLock lock;
 
@@ -78,6 +79,7 @@ public final class SiteNode implements AutoCloseable {
     this.site = site;
     this.siteId = site.config().getSelf().id();
     this.lock = lock;
+    prefetcher = new ModelPrefetcher(site);
 
     supervisorThread = Thread.ofVirtual().name(siteId).unstarted(this::superviseRounds);
     storageThread = Thread.ofVirtual().name(siteId + "-storage").unstarted(site.storageMonitor());
@@ -242,6 +244,7 @@ public final class SiteNode implements AutoCloseable {
   @Override
   public void close() {
     stopThread(supervisorThread);
+    prefetcher.stop();
     stopThread(storageThread);
     site.trialUpload().findRunningThread().ifPresent(SiteNode::stopThread);
     site.standby().findRunningThread().ifPresent(SiteNode::stopThread);
@@ -281,6 +284,7 @@ public final class SiteNode implements AutoCloseable {
   /** Keeps the check-in current meanwhile, since the records or the roster can change. */
   private void awaitRoundAfter(long closedRound) throws InterruptedException {
     do {
+      prefetcher.start();
       try {
         SpendRecovery.reconcileLedger(site, closedRound);
         site.trialUpload().startIfPending(site);
@@ -294,6 +298,7 @@ public final class SiteNode implements AutoCloseable {
 
   /** Returns once the round has closed and its worker has ended. */
   private void runRound(long round, long firstRound) throws InterruptedException {
+    prefetcher.stop();
     var worker = new RoundWorker(site, round, firstRound);
     Thread thread = Thread.ofVirtual().name(siteId + "-round-" + round).start(worker);
     try {

@@ -1,5 +1,6 @@
 package org.nareva.client;
 
+import java.util.function.LongConsumer;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -131,6 +132,12 @@ public final class ModelReader implements AutoCloseable {
   /** Replaces {@code outputFile} with the artifact, only once its hash is verified. */
   public void downloadArtifact(Version version, Artifact artifact, Path outputFile)
       throws IOException, InterruptedException {
+    downloadArtifact(version, artifact, outputFile, _ -> {});
+  }
+
+  /** Also gives {@code onProgress} the number of bytes so far, which restarts with each endpoint. */
+  public void downloadArtifact(Version version, Artifact artifact, Path outputFile, LongConsumer onProgress)
+      throws IOException, InterruptedException {
     BlobRef blob = artifact.getBlob(version);
     String path = "models/" + version.getNumber() + "/" + artifact.getPathName();
     if (blob.getHash().isEmpty()) {
@@ -144,8 +151,9 @@ public final class ModelReader implements AutoCloseable {
     try {
       endpoints.readFromAnyEndpoint(
           endpoint -> {
+            BlobId actual;
             try {
-              endpoints.fetchFile(endpoint, path, blob.getSize(), partialFile);
+              actual = endpoints.fetchFile(endpoint, path, blob.getSize(), partialFile, onProgress);
             } catch (RefusedException e) {
               if (e.getReason() == Reason.NOT_FOUND) {
                 // The file is lost only if this endpoint has the version's record.
@@ -153,7 +161,7 @@ public final class ModelReader implements AutoCloseable {
               }
               throw e;
             }
-            if (!BlobId.compute(partialFile).equals(expected)) {
+            if (!actual.equals(expected)) {
               throw new VerificationException(
                   Kind.HASH,
                   version.getNumber(),

@@ -1,5 +1,11 @@
 package org.nareva.client;
 
+import org.nareva.storage.BlobId;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -97,15 +103,25 @@ public final class ReadEndpoints implements AutoCloseable {
         : new UnavailableException(failures.toString(), mismatch);
   }
 
-  /** Writes at most {@code size} bytes to the existing {@code file}. */
-  void fetchFile(URI endpoint, String path, long size, Path file)
+  /** Writes at most {@code size} bytes to the existing {@code file}, and returns their hash. */
+  BlobId fetchFile(URI endpoint, String path, long size, Path file, LongConsumer onProgress)
       throws IOException, InterruptedException {
-    Files.write(file, new byte[0]);
-    fetchBody(
-        endpoint,
-        path,
-        BodyHandlers.limiting(BodyHandlers.ofFile(file), size),
-        timeout.plusSeconds(size / MIN_BYTES_PER_SECOND));
+    try (var output = new DownloadTarget(file, onProgress)) {
+      Consumer<Optional<byte[]>> consumer =
+          chunk -> {
+            try {
+              output.accept(ByteBuffer.wrap(chunk.orElse(new byte[0])));
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          };
+      fetchBody(
+          endpoint,
+          path,
+          BodyHandlers.limiting(BodyHandlers.ofByteArrayConsumer(consumer), size),
+          timeout.plusSeconds(size / MIN_BYTES_PER_SECOND));
+      return output.finish();
+    }
   }
 
   byte[] fetchDocument(URI endpoint, String path) throws IOException, InterruptedException {

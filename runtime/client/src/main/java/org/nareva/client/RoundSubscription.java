@@ -1,5 +1,7 @@
 package org.nareva.client;
 
+import org.nareva.protocol.v1.CheckIn;
+import org.nareva.protocol.v1.SignedVersion;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ComparisonChain;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -41,6 +43,7 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   private RoundView view = RoundView.getDefaultInstance();
   private @Nullable RoundView firstView;
   private RoundDirective directive = RoundDirective.getDefaultInstance();
+  private SignedVersion announcedVersion = SignedVersion.getDefaultInstance();
   private long openedAtNanos;
   private long answeredAtNanos;
   private ChildReport report = ChildReport.getDefaultInstance();
@@ -97,6 +100,7 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
       report = next;
       hasNewReport = true;
       LockSupport.unpark(thread);
+      notifyAll();
     }
   }
 
@@ -151,6 +155,14 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     return awaitView(next -> next.getRound() > round, timeout).getRound() > round;
   }
 
+  /** Returns the region's latest version, once that is not {@code known} and the site checks in. */
+  public synchronized SignedVersion awaitAnnouncedVersion(SignedVersion known) throws InterruptedException {
+    while (announcedVersion.equals(known) || report.getCheckIn().equals(CheckIn.getDefaultInstance())) {
+      wait();
+    }
+    return announcedVersion;
+  }
+
   @Override
   public synchronized ChildReport takeReport() {
     hasNewReport = false;
@@ -176,6 +188,11 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
 
   @Override
   public synchronized void handleView(RoundView next) {
+    if (next.hasAnnouncedVersion()) {
+      announcedVersion = next.getAnnouncedVersion();
+      notifyAll();
+      return;
+    }
     answeredAtNanos = System.nanoTime();
     // Unlike an acknowledgement, even the view before round 1 has a model.
     if (firstView == null && next.hasModel()) {

@@ -1,5 +1,10 @@
 package org.nareva.cli.model;
 
+import java.nio.charset.StandardCharsets;
+import java.io.PrintWriter;
+import org.nareva.cli.common.ProgressBar;
+import org.nareva.client.Blobs;
+import org.nareva.client.DownloadTarget;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -82,9 +87,7 @@ public final class ModelDownload {
           Files.createTempFile(target.resolveSibling(""), ".", DurableFiles.TEMPORARY_SUFFIX);
       temporary.toFile().deleteOnExit(); // A signal skips the finally block.
       try {
-        try (OutputStream output = Files.newOutputStream(temporary, StandardOpenOption.WRITE)) {
-          copyBlob(client, version.getWeights(), output, timeout);
-        }
+        downloadBlob(client, version.getWeights(), temporary, timeout);
         OutputFiles.replace(temporary, target);
       } finally {
         Files.deleteIfExists(temporary);
@@ -102,18 +105,13 @@ public final class ModelDownload {
         : version;
   }
 
-  private static void copyBlob(
-      GroupClient client, BlobRef blob, OutputStream output, Duration timeout) throws IOException {
-    MessageDigest digest = Hashes.createDigest();
-    WritableByteChannel channel = Channels.newChannel(new DigestOutputStream(output, digest));
-    try {
-      client.download(blob, 0, channel::write, timeout);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("download interrupted");
-    }
-    if (!ByteString.copyFrom(digest.digest()).equals(blob.getHash())) {
-      throw new IOException("the downloaded weights do not have the version's hash");
+  private static void downloadBlob(GroupClient client, BlobRef blob, Path file, Duration timeout) throws IOException, InterruptedException {
+    try (var progress = ProgressBar.create(new PrintWriter(System.err, false, StandardCharsets.UTF_8));
+        var target = new DownloadTarget(file, size -> progress.reportProgress("Downloading", size, blob.getSize()))) {
+      client.download(blob, 0, target, timeout);
+      if (!target.finish().equals(Blobs.toId(blob))) {
+        throw new IOException("the downloaded weights do not have the version's hash");
+      }
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.nareva.aggregator.rounds;
 
+import org.nareva.aggregator.state.RegionalRecords;
+import org.nareva.protocol.v1.SignedVersion;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
@@ -62,6 +64,7 @@ public final class Subscriptions {
   /** Sends the view of {@code timed} on each stream that lacks it. */
   void publishView(AppliedState.TimedState timed, PolicyClock clock) {
     Optional<RoundView> view = role.createView(timed.state());
+    Optional<SignedVersion> announcement = RegionalRecords.findAnnouncement(timed.state());
     long rosterVersion = replica.getRoster().getVersion();
     Map<String, Duration> contactAges = getContactAges();
     for (Stream stream : streams.values()) {
@@ -72,6 +75,7 @@ public final class Subscriptions {
       } else if (view.isPresent()) {
         stream.sendView(view.get(), timed);
         stream.sendChangedDirective(contactAges);
+        announcement.ifPresent(stream::announceVersion);
       }
     }
   }
@@ -109,6 +113,7 @@ public final class Subscriptions {
     private long sentSpecRound;
 
     private long sentLostRound;
+    private SignedVersion announcedVersion = SignedVersion.getDefaultInstance();
     private long ageRound;
     private long roundOpenedAtNanos = openedAtNanos;
     private boolean ended;
@@ -213,6 +218,13 @@ public final class Subscriptions {
       sentLostRound = lostRound;
       sentPhase = round.getPhase();
       sentSpecRound = sendsSpec ? sentRound : sentSpecRound;
+    }
+
+    synchronized void announceVersion(SignedVersion version) {
+      if (!ended && response.isReady() && !version.equals(announcedVersion)) {
+        announcedVersion = version;
+        response.onNext(RoundView.newBuilder().setRosterVersion(rosterVersion).setAnnouncedVersion(version).build());
+      }
     }
 
     private long getRoundAgeMillis() {

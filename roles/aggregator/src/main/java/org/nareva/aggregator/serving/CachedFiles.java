@@ -36,6 +36,11 @@ public final class CachedFiles implements FileSource {
   public interface Origin {
     /** Copies {@code file} to {@code output}. The caller checks the hash. */
     void copyFile(BlobRef file, OutputStream output) throws IOException, InterruptedException;
+
+    /** Returns whether a faster way has created {@code target} with the hash of {@code file}. */
+    default boolean tryCreateFile(BlobRef file, Path target, CachedFiles cache) throws IOException, InterruptedException {
+      return false;
+    }
   }
 
   private static final long MIN_CAPACITY = 1L << 30;
@@ -108,6 +113,14 @@ public final class CachedFiles implements FileSource {
       return verifier.isIntact(lease.path(), id)
           ? Optional.of(cache.pinFile(getName(id)))
           : Optional.empty();
+    }
+  }
+
+  /** Pins the cached copy of {@code file}, which may be damaged. */
+  public Optional<FileLease> findUnverifiedFile(BlobRef file) {
+    String name = getName(Blobs.toId(file));
+    try (FileLease lease = cache.pinFile(name)) {
+      return Files.exists(lease.path()) ? Optional.of(cache.pinFile(name)) : Optional.empty();
     }
   }
 
@@ -194,6 +207,10 @@ public final class CachedFiles implements FileSource {
 
   private void copyVerified(BlobId id, Origin source, Path target)
       throws IOException, InterruptedException {
+    if (source.tryCreateFile(Blobs.toRef(id), target, this)) {
+      verifier.recordVerification(target, id);
+      return;
+    }
     MessageDigest digest = BlobId.createDigest();
     try (OutputStream output = Files.newOutputStream(target)) {
       source.copyFile(

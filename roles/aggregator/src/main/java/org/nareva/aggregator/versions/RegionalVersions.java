@@ -36,7 +36,6 @@ import org.nareva.storage.BlobId;
 public final class RegionalVersions implements VersionSource {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
 
-  private static final Duration FETCH_STALL_TIMEOUT = Duration.ofSeconds(15);
 
   private final LocalReplica replica;
   private final GroupClient national;
@@ -116,25 +115,6 @@ public final class RegionalVersions implements VersionSource {
         replica.config.getDataDirectory().resolve("cache/files"),
         CachedFiles.computeCapacity(replica.getRoster().getSettings().dimension()),
         Integer.MAX_VALUE,
-        this::copyPublishedFile);
-  }
-
-  /** Readers get a copy even of a file in the payload store, which a later round deletes. */
-  private void copyPublishedFile(BlobRef file, OutputStream output)
-      throws IOException, InterruptedException {
-    BlobId id = Blobs.toId(file);
-    if (replica.applied.isPublished(id)) {
-      try {
-        Files.copy(replica.getPayloads().getVerified(id), output);
-        return;
-      } catch (NoSuchFileException _) {
-        // The national tier still has it.
-      }
-    }
-    try {
-      national.download(file, 0, Channels.newChannel(output)::write, FETCH_STALL_TIMEOUT);
-    } catch (UnavailableException e) {
-      throw new RefusedException(Reason.BUSY, "the national tier did not send the file");
-    }
+        new RegionalOrigin(replica, national, () -> lastLatest.getRecord()));
   }
 }

@@ -1,0 +1,73 @@
+package org.nareva.site;
+
+import org.jspecify.annotations.Nullable;
+import java.io.IOException;
+import java.time.Duration;
+import org.nareva.client.RoundSubscription;
+import org.nareva.config.Roster;
+import org.nareva.documents.VersionSignatures;
+import org.nareva.protocol.v1.SignedVersion;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Between two rounds, obtains each version that the region announces. The next round resumes what
+ * it leaves unfinished, and reports any failure.
+ */
+final class ModelPrefetcher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ModelPrefetcher.class);
+  private static final Duration OPENING_TIMEOUT = Duration.ofSeconds(5);
+
+  private final SiteContext site;
+  private @Nullable Thread thread;
+
+  ModelPrefetcher(SiteContext site) {
+    this.site = site;
+  }
+
+  synchronized void start() {
+    if (thread == null) {
+      thread = Thread.ofVirtual().name(site.config().getSelf().id() + "-prefetch").start(this::prefetchVersions);
+    }
+  }
+
+  /** Returns once the cache is idle. */
+  synchronized void stop() {
+    if (thread != null) {
+      SiteNode.stopThread(thread);
+      thread = null;
+    }
+  }
+
+  private void prefetchVersions() {
+    try {
+      for (SignedVersion signed = SignedVersion.getDefaultInstance(); ; ) {
+        signed = site.subscription().awaitAnnouncedVersion(signed);
+        prefetchVersion(signed);
+      }
+    } catch (InterruptedException _) {
+      // A round has opened, or the node is stopping.
+    }
+  }
+
+  private void prefetchVersion(SignedVersion signed) throws InterruptedException {
+    Roster roster = site.config().getRoster();
+    RoundSubscription subscription = site.subscription();
+    Duration roundAge = Duration.ofNanos(System.nanoTime() - subscription.getOpenedAtNanos());
+    if (roundAge.compareTo(roster.getSettings().schedule().period()) >= 0) {
+      // The next round is due. Unless training is paused, its region is downloading the same file.
+      Thread.sleep(OPENING_TIMEOUT);
+    }
+    try {
+      site.models()
+          .prefetchWeights(
+              VersionSignatures.verify(signed, roster), site.upstream()::downloadAsReader);
+    } catch (IOException | RuntimeException failure) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+      LOGGER.warn(
+          "{} cannot prefetch the model: {}", site.config().getSelf().id(), failure.toString());
+    }
+  }
+}
