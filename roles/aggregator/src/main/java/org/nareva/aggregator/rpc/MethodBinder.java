@@ -9,7 +9,11 @@ import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.AggregatorGrpc;
@@ -32,11 +36,15 @@ public final class MethodBinder implements BindableService {
 
   private final Map<String, ServerMethodDefinition<?, ?>> methods = new HashMap<>();
 
+  private final Set<String> boundNames = new HashSet<>();
+
   public MethodBinder() {
     AggregatorGrpc.getServiceDescriptor().getMethods().forEach(this::bindRefusal);
+    boundNames.clear();
   }
 
   public <Q, R> void bindMethod(MethodDescriptor<Q, R> method, ServerCallHandler<Q, R> handler) {
+    boundNames.add(method.getFullMethodName());
     methods.put(method.getFullMethodName(), ServerMethodDefinition.create(method, handler));
   }
 
@@ -52,6 +60,26 @@ public final class MethodBinder implements BindableService {
     var definition = ServerServiceDefinition.builder(AggregatorGrpc.SERVICE_NAME);
     methods.values().forEach(definition::addMethod);
     return definition.build();
+  }
+
+  /** Passes each call that {@code selector} gives another binder to that binder's handler. */
+  public void routeCalls(Supplier<Optional<MethodBinder>> selector) {
+    methods.replaceAll((_, own) -> routeMethod(own, selector));
+  }
+
+  @SuppressWarnings("unchecked") // A method's name determines its types.
+  private static <Q, R> ServerMethodDefinition<Q, R> routeMethod(
+      ServerMethodDefinition<Q, R> own, Supplier<Optional<MethodBinder>> selector) {
+    String name = own.getMethodDescriptor().getFullMethodName();
+    return own.withServerCallHandler(
+        (call, headers) ->
+            selector
+                .get()
+                .filter(other -> other.boundNames.contains(name))
+                .map(other -> (ServerMethodDefinition<Q, R>) other.methods.get(name))
+                .orElse(own)
+                .getServerCallHandler()
+                .startCall(call, headers));
   }
 
   private <Q, R> void bindRefusal(MethodDescriptor<Q, R> method) {

@@ -13,7 +13,7 @@ import org.nareva.bench.history.SiteObserver;
 import org.nareva.bench.workload.SiteIndex;
 import org.nareva.bench.workload.SitePlan;
 import org.nareva.bench.workload.Workload;
-import org.nareva.client.GroupClient;
+import org.nareva.client.RegionClient;
 import org.nareva.config.NodeConfig;
 import org.nareva.model.Trainer;
 import org.nareva.monitoring.EventLogs;
@@ -48,7 +48,7 @@ final class SiteHost {
     var silencer = new SiteSilencer(runner);
     var upstream =
         new DropoutUpstream(
-            new GroupClient(config, site.formatRegionId(), List.of(observer, silencer)),
+            new RegionClient(config, List.of(observer, silencer)),
             silencer,
             round -> plan.findDropout(site, round),
             workload.rounds(),
