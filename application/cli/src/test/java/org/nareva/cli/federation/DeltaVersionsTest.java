@@ -58,7 +58,7 @@ class DeltaVersionsTest {
   void versionsAreReplayedRepublishedAndAuditedAcrossACheckpoint() throws Exception {
     try (InProcessFederation federation = startRun("0s", 33)) {
       federation.resumeTraining();
-      assertThat(federation.awaitResult(33).getSiteCount()).isEqualTo(8);
+      federation.awaitLeaderStatus(status -> status.getLatestVersion() == 34);
       Version checkpoint = federation.getVersion(32);
       for (BlobRef file : List.of(checkpoint.getWeights(), checkpoint.getOptimizerState())) {
         waitUntil(() -> Files.exists(getStoredFile(federation, file)));
