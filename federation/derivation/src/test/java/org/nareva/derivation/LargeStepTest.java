@@ -71,25 +71,32 @@ class LargeStepTest {
       FloatSource update = createNoise(random, dimension);
       ModelPaths next = getPaths(directory, round);
       long startNanos = System.nanoTime();
-      version = DeltaOptimizer.applyStep(version, previous, dimension, _ -> update, description, next, delta);
+      version =
+          DeltaOptimizer.applyStep(
+              version, previous, dimension, _ -> update, description, next, delta);
       double stepSeconds = (System.nanoTime() - startNanos) / 1e9;
       Files.delete(next.weights());
       Files.delete(previous.optimizerState());
       startNanos = System.nanoTime();
-      assertThat(DeltaFile.applyDelta(previous.weights(), delta, copy)).isEqualTo(version.getWeights());
+      assertThat(DeltaFile.applyDelta(previous.weights(), delta, copy))
+          .isEqualTo(version.getWeights());
       System.out.printf(
           "step %.3f s, delta applied in %.3f s, %.4f bytes a value%n",
-          stepSeconds, (System.nanoTime() - startNanos) / 1e9, (double) Files.size(delta) / dimension);
+          stepSeconds,
+          (System.nanoTime() - startNanos) / 1e9,
+          (double) Files.size(delta) / dimension);
       Files.move(copy, next.weights());
       Files.delete(previous.weights());
       Files.delete(delta);
       previous = next;
     }
-    System.out.println("record " + Hashes.toHex(Hashes.compute(version.toByteString()).substring(0, 8)));
+    System.out.println(
+        "record " + Hashes.toHex(Hashes.compute(version.toByteString()).substring(0, 8)));
   }
 
   private static ModelPaths getPaths(Path directory, int number) {
-    return new ModelPaths(directory.resolve("weights-" + number), directory.resolve("state-" + number));
+    return new ModelPaths(
+        directory.resolve("weights-" + number), directory.resolve("state-" + number));
   }
 
   /** Repeats one stretch of Gaussian values, so that reading costs no more than a file. */

@@ -14,8 +14,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.Upstream;
 import org.nareva.config.FileStamp;
@@ -98,11 +96,15 @@ final class ModelCache {
     }
   }
 
-  /** As {@link #fetchModel} for the weights, unless a round has already had this or a later version. */
+  /**
+   * As {@link #fetchModel} for the weights, unless a round has already had this or a later version.
+   */
   void prefetchWeights(Version version, Source source) throws IOException, InterruptedException {
     BlobRef weights = version.getWeights();
     Version held = readHeldRecord();
-    if (!held.hasWeights() || held.getNumber() < version.getNumber() || (held.equals(version) && FileStamp.read(getPath(weights)).size() < weights.getSize())) {
+    if (!held.hasWeights()
+        || held.getNumber() < version.getNumber()
+        || (held.equals(version) && FileStamp.read(getPath(weights)).size() < weights.getSize())) {
       fetchModel(version, weights, source);
       prefetched = new Verification(weights, FileStamp.read(getPath(weights)), System.nanoTime());
     }

@@ -1,8 +1,8 @@
 package org.nareva.site;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.nareva.client.RoundSubscription;
 import org.nareva.config.Roster;
 import org.nareva.documents.VersionSignatures;
@@ -27,7 +27,10 @@ final class ModelPrefetcher {
 
   synchronized void start() {
     if (thread == null) {
-      thread = Thread.ofVirtual().name(site.config().getSelf().id() + "-prefetch").start(this::prefetchVersions);
+      thread =
+          Thread.ofVirtual()
+              .name(site.config().getSelf().id() + "-prefetch")
+              .start(this::prefetchVersions);
     }
   }
 

@@ -50,8 +50,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A running site. It has four virtual threads: the subscription, the {@link StorageMonitor}, a
- * worker for the open round or else the {@link ModelPrefetcher}, and a supervisor that ends each worker before it deletes that round's
- * payload and starts the next. A platform thread watches its records, if it has one.
+ * worker for the open round or else the {@link ModelPrefetcher}, and a supervisor that ends each
+ * worker before it deletes that round's payload and starts the next. A platform thread watches its
+ * records, if it has one.
  */
 public final class SiteNode implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SiteNode.class);

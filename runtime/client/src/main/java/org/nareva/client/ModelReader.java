@@ -1,6 +1,5 @@
 package org.nareva.client;
 
-import java.util.function.LongConsumer;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.VerificationException.Kind;
 import org.nareva.config.CertifiedRoster;
@@ -135,8 +135,11 @@ public final class ModelReader implements AutoCloseable {
     downloadArtifact(version, artifact, outputFile, _ -> {});
   }
 
-  /** Also gives {@code onProgress} the number of bytes so far, which restarts with each endpoint. */
-  public void downloadArtifact(Version version, Artifact artifact, Path outputFile, LongConsumer onProgress)
+  /**
+   * Also gives {@code onProgress} the number of bytes so far, which restarts with each endpoint.
+   */
+  public void downloadArtifact(
+      Version version, Artifact artifact, Path outputFile, LongConsumer onProgress)
       throws IOException, InterruptedException {
     BlobRef blob = artifact.getBlob(version);
     String path = "models/" + version.getNumber() + "/" + artifact.getPathName();

@@ -1,7 +1,5 @@
 package org.nareva.client;
 
-import org.nareva.protocol.v1.CheckIn;
-import org.nareva.protocol.v1.SignedVersion;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ComparisonChain;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -16,11 +14,13 @@ import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
 import org.nareva.config.Schedule;
 import org.nareva.protocol.SoftwareVersion;
+import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.HostNotice;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.RoundDirective;
 import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.SignedVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -165,8 +165,10 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   }
 
   /** Returns the region's latest version, once that is not {@code known} and the site checks in. */
-  public synchronized SignedVersion awaitAnnouncedVersion(SignedVersion known) throws InterruptedException {
-    while (announcedVersion.equals(known) || report.getCheckIn().equals(CheckIn.getDefaultInstance())) {
+  public synchronized SignedVersion awaitAnnouncedVersion(SignedVersion known)
+      throws InterruptedException {
+    while (announcedVersion.equals(known)
+        || report.getCheckIn().equals(CheckIn.getDefaultInstance())) {
       wait();
     }
     return announcedVersion;

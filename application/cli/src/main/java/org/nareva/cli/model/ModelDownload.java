@@ -1,31 +1,22 @@
 package org.nareva.cli.model;
 
-import java.nio.charset.StandardCharsets;
-import java.io.PrintWriter;
-import org.nareva.cli.common.ProgressBar;
-import org.nareva.client.Blobs;
-import org.nareva.client.DownloadTarget;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.WritableByteChannel;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.security.DigestOutputStream;
-import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.nareva.cli.common.ClientOptions;
+import org.nareva.cli.common.ProgressBar;
+import org.nareva.client.Blobs;
+import org.nareva.client.DownloadTarget;
 import org.nareva.client.GroupClient;
 import org.nareva.client.RosterExchange;
 import org.nareva.client.UnavailableException;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
 import org.nareva.documents.Versions;
-import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.DurableFiles;
@@ -105,9 +96,13 @@ public final class ModelDownload {
         : version;
   }
 
-  private static void downloadBlob(GroupClient client, BlobRef blob, Path file, Duration timeout) throws IOException, InterruptedException {
-    try (var progress = ProgressBar.create(new PrintWriter(System.err, false, StandardCharsets.UTF_8));
-        var target = new DownloadTarget(file, size -> progress.reportProgress("Downloading", size, blob.getSize()))) {
+  private static void downloadBlob(GroupClient client, BlobRef blob, Path file, Duration timeout)
+      throws IOException, InterruptedException {
+    try (var progress =
+            ProgressBar.create(new PrintWriter(System.err, false, StandardCharsets.UTF_8));
+        var target =
+            new DownloadTarget(
+                file, size -> progress.reportProgress("Downloading", size, blob.getSize()))) {
       client.download(blob, 0, target, timeout);
       if (!target.finish().equals(Blobs.toId(blob))) {
         throw new IOException("the downloaded weights do not have the version's hash");

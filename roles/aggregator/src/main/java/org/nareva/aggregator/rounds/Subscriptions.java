@@ -1,7 +1,5 @@
 package org.nareva.aggregator.rounds;
 
-import org.nareva.aggregator.state.RegionalRecords;
-import org.nareva.protocol.v1.SignedVersion;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
@@ -18,6 +16,7 @@ import org.nareva.aggregator.rpc.MethodBinder;
 import org.nareva.aggregator.state.Assignments;
 import org.nareva.aggregator.state.LostReceipts;
 import org.nareva.aggregator.state.PolicyClock;
+import org.nareva.aggregator.state.RegionalRecords;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Round;
@@ -31,6 +30,7 @@ import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundDirective;
 import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.transport.Callers;
 import org.nareva.transport.Refusals;
 
@@ -257,7 +257,11 @@ public final class Subscriptions {
     synchronized void announceVersion(SignedVersion version) {
       if (!ended && response.isReady() && !version.equals(announcedVersion)) {
         announcedVersion = version;
-        response.onNext(RoundView.newBuilder().setRosterVersion(rosterVersion).setAnnouncedVersion(version).build());
+        response.onNext(
+            RoundView.newBuilder()
+                .setRosterVersion(rosterVersion)
+                .setAnnouncedVersion(version)
+                .build());
       }
     }
 

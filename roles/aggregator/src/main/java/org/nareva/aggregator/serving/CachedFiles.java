@@ -38,7 +38,8 @@ public final class CachedFiles implements FileSource {
     void copyFile(BlobRef file, OutputStream output) throws IOException, InterruptedException;
 
     /** Returns whether a faster way has created {@code target} with the hash of {@code file}. */
-    default boolean tryCreateFile(BlobRef file, Path target, CachedFiles cache) throws IOException, InterruptedException {
+    default boolean tryCreateFile(BlobRef file, Path target, CachedFiles cache)
+        throws IOException, InterruptedException {
       return false;
     }
   }

@@ -30,12 +30,15 @@ public final class RegionalRecords {
         .map(entry -> entry.getVersion().toBuilder().setRecord(records.get((int) number)).build());
   }
 
-  /** Returns the version that sites should fetch before the next round. A training copy is small. */
+  /**
+   * Returns the version that sites should fetch before the next round. A training copy is small.
+   */
   public static Optional<SignedVersion> findAnnouncement(GroupState state) {
     long number = state.getCopies().getServedCount() - 1;
     return number < 0 || Rounds.isInProgress(state.getRound())
         ? Optional.empty()
-        : findSignedVersion(state, number).filter(signed -> !Rounds.parseVersion(signed.getRecord()).hasTrainingCopy());
+        : findSignedVersion(state, number)
+            .filter(signed -> !Rounds.parseVersion(signed.getRecord()).hasTrainingCopy());
   }
 
   /** Returns the last record with its signatures, or the default instance if there is none. */

@@ -38,8 +38,7 @@ record RegionalOrigin(LocalReplica replica, GroupClient national, Supplier<ByteS
 
   /** Readers get a copy even of a file in the payload store, which a later round deletes. */
   @Override
-  public void copyFile(BlobRef file, OutputStream output)
-      throws IOException, InterruptedException {
+  public void copyFile(BlobRef file, OutputStream output) throws IOException, InterruptedException {
     BlobId id = Blobs.toId(file);
     if (replica.applied.isPublished(id)) {
       try {
@@ -56,24 +55,35 @@ record RegionalOrigin(LocalReplica replica, GroupClient national, Supplier<ByteS
     }
   }
 
-  /** Applies the newest version's delta to the cached previous weights, which moves a twelfth of the bytes. */
+  /**
+   * Applies the newest version's delta to the cached previous weights, which moves a twelfth of the
+   * bytes.
+   */
   @Override
-  public boolean tryCreateFile(BlobRef file, Path target, CachedFiles cache) throws IOException, InterruptedException {
+  public boolean tryCreateFile(BlobRef file, Path target, CachedFiles cache)
+      throws IOException, InterruptedException {
     List<ByteString> records = replica.getState().getCopies().getRecordsList();
     Version version =
         Stream.concat(Stream.of(latestRecord.get()), records.reversed().stream().limit(1))
             .map(Rounds::parseVersion)
-            .filter(each -> each.hasDelta() && each.getWeights().equals(file) && each.getNumber() <= records.size())
+            .filter(
+                each ->
+                    each.hasDelta()
+                        && each.getWeights().equals(file)
+                        && each.getNumber() <= records.size())
             .findFirst()
             .orElse(null);
     if (version == null) {
       return false;
     }
-    Optional<FileLease> previous = cache.findUnverifiedFile(Rounds.parseVersion(records.get((int) version.getNumber() - 1)).getWeights());
+    Optional<FileLease> previous =
+        cache.findUnverifiedFile(
+            Rounds.parseVersion(records.get((int) version.getNumber() - 1)).getWeights());
     if (previous.isEmpty()) {
       return false;
     }
-    try (FileLease base = previous.get(); FileLease delta = leaseDelta(version.getDelta(), cache)) {
+    try (FileLease base = previous.get();
+        FileLease delta = leaseDelta(version.getDelta(), cache)) {
       return DeltaFile.applyDelta(base.path(), delta.path(), target).equals(file);
     } catch (InvalidTensorFileException | NoSuchFileException | RefusedException _) {
       return false;

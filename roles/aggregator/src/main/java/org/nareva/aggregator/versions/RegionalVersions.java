@@ -2,10 +2,6 @@ package org.nareva.aggregator.versions;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -16,18 +12,15 @@ import org.nareva.aggregator.serving.CachedFiles;
 import org.nareva.aggregator.serving.FileSource;
 import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.RegionalRecords;
-import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.client.UnavailableException;
 import org.nareva.documents.VersionSignatures;
 import org.nareva.documents.Versions;
 import org.nareva.protocol.RefusedException;
-import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.VersionChain;
-import org.nareva.storage.BlobId;
 
 /**
  * Answers reads of saved versions at a region. What it lacks, and the latest, come from the
@@ -35,7 +28,6 @@ import org.nareva.storage.BlobId;
  */
 public final class RegionalVersions implements VersionSource {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
-
 
   private final LocalReplica replica;
   private final GroupClient national;
