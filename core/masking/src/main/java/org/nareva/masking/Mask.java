@@ -1,8 +1,12 @@
 package org.nareva.masking;
 
+import static org.nareva.masking.Lanes.DOUBLES;
+import static org.nareva.masking.Lanes.ROUNDING_BIAS;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import jdk.incubator.vector.DoubleVector;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +29,8 @@ public final class Mask {
 
   /** For a single stream, the word offset of each segment so far; guarded by itself. */
   private final @Nullable List<Long> segmentOffsets;
+
+  private int @Nullable [] sumWeights;
 
   public Mask(Modulus modulus, byte[] seed) {
     this(modulus, seed, null);
@@ -72,11 +78,11 @@ public final class Mask {
   }
 
   /**
-   * Returns the sum mod q of {@code a * key} over the whole groups that cover {@code segment}. It
-   * expands {@code a} again but runs no NTT, so it checks a computed mask. docs/design/masking.md
-   * has the derivation.
+   * Returns whether {@code a * key} adds up to {@code sum}, mod q, over {@code segment}, which
+   * consists of whole groups. It expands {@code a} again but runs no NTT, so it checks a computed
+   * mask. docs/design/masking.md has the derivation.
    */
-  int computeChecksum(int[] key, Segment segment) {
+  boolean hasChecksum(int[] key, Segment segment, long sum) {
     Keystream publicStream = createPublicStream(segment);
     int[] words = new int[GROUP_LENGTH];
     long[] wordSums = new long[GROUP_LENGTH];
@@ -86,7 +92,7 @@ public final class Mask {
         accumulateBlock(words, wordSums, first);
       }
     }
-    int[] weights = ntt.computeSumWeights();
+    int[] weights = getSumWeights();
     long checksum = 0;
     for (int entry = 0; entry < Ring.DEGREE; entry++) {
       long entrySum = 0;
@@ -96,7 +102,14 @@ public final class Mask {
       checksum +=
           modulus.multiply(modulus.reduce(entrySum), modulus.multiply(key[entry], weights[entry]));
     }
-    return modulus.reduce(checksum);
+    return modulus.reduce(checksum - sum) == 0;
+  }
+
+  private synchronized int[] getSumWeights() {
+    if (sumWeights == null) {
+      sumWeights = ntt.computeSumWeights();
+    }
+    return sumWeights;
   }
 
   private Keystream createPublicStream(Segment segment) {
@@ -134,8 +147,8 @@ public final class Mask {
     private final double[] group = new double[GROUP_LENGTH];
     private final double[] factors;
 
-    /** Added to a negative result: q for residues, 0 for centered values. */
-    private final int negativeOffset;
+    /** The middle of the results' range: (q - 1) / 2 for residues, 0 for centered values. */
+    private final double center;
 
     private int remainingCount;
 
@@ -148,7 +161,7 @@ public final class Mask {
       publicStream = createPublicStream(segment);
       remainingCount = segment.length();
       factors = ntt.createFactors(key, sign);
-      negativeOffset = sign > 0 ? modulus.getValue() : 0;
+      center = sign > 0 ? (double) (modulus.getValue() >> 1) : 0;
     }
 
     /**
@@ -166,19 +179,10 @@ public final class Mask {
       remainingCount -= count;
       for (int start = 0; start < count; start += GROUP_LENGTH) {
         publicStream.fillUniformWords(modulus, words);
-        for (int first = 0; first < GROUP_LENGTH; first += Ring.DEGREE) {
-          convertBlock(words, group, first);
-        }
-        ntt.transformProduct(group, factors);
+        ntt.transformProduct(words, factors, group);
         for (int first = 0; first < Math.min(GROUP_LENGTH, count - start); first += Ring.DEGREE) {
           addBlock(values, offset + start + first, first);
         }
-      }
-    }
-
-    private static void convertBlock(int[] words, double[] group, int first) {
-      for (int i = first; i < first + Ring.DEGREE; i++) {
-        group[i] = words[i];
       }
     }
 
@@ -189,11 +193,14 @@ public final class Mask {
       double[] group = this.group;
       double q = modulus.getValue();
       double reciprocal = 1 / q;
-      int negativeOffset = this.negativeOffset;
-      for (int i = 0; i < Ring.DEGREE; i++) {
-        double sum = values[offset + i] + group[first + i];
-        int centered = (int) (sum - q * Math.rint(sum * reciprocal));
-        values[offset + i] = centered + ((centered >> 31) & negativeOffset);
+      double center = this.center;
+      for (int i = 0; i < Ring.DEGREE; i += DOUBLES.length()) {
+        DoubleVector sum =
+            Lanes.loadAsDoubles(values, offset + i)
+                .add(DoubleVector.fromArray(DOUBLES, group, first + i));
+        DoubleVector quotient = sum.sub(center).fma(reciprocal, ROUNDING_BIAS).sub(ROUNDING_BIAS);
+        DoubleVector result = quotient.fma(DoubleVector.broadcast(DOUBLES, -q), sum);
+        Lanes.storeBiased(result.add(ROUNDING_BIAS), values, offset + i);
       }
     }
   }

@@ -3,10 +3,15 @@ package org.nareva.masking;
 import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.GT;
+import static org.nareva.masking.Lanes.BYTES;
 import static org.nareva.masking.Lanes.FLOATS;
 import static org.nareva.masking.Lanes.INTS;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Objects;
+import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 
@@ -14,6 +19,9 @@ import jdk.incubator.vector.IntVector;
  * SIMD scans, and in-place arithmetic on residues. Ranges within one array must not partly overlap.
  */
 public final class Vectors {
+  private static final VarHandle WORD_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
   private Vectors() {}
 
   /** Adds {@code count} residues of {@code source} to those of {@code target}. */
@@ -59,14 +67,49 @@ public final class Vectors {
     return i;
   }
 
+  /** Returns the exact squared norm of {@code values[0, count)}, mod 2^64. */
+  public static long computeSquaredNorm(int[] values, int count) {
+    long sum = 0;
+    for (int start = 0; start < count; start += Ring.DEGREE) {
+      sum += sumSquares(values, start, Math.min(start + Ring.DEGREE, count));
+    }
+    return sum;
+  }
+
   /** Returns whether no value is NaN or infinite. */
   public static boolean isFinite(float[] values) {
-    for (int start = 0; start < values.length; start += Ring.DEGREE) {
-      if (!isRangeFinite(values, start, Math.min(start + Ring.DEGREE, values.length))) {
+    return isFinite(values, values.length);
+  }
+
+  /** As {@link #isFinite(float[])}, for the first {@code count} values. */
+  public static boolean isFinite(float[] values, int count) {
+    for (int start = 0; start < count; start += Ring.DEGREE) {
+      if (!isRangeFinite(values, start, Math.min(start + Ring.DEGREE, count))) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Copies {@code count} little-endian words. A buffer's bulk copy is a native call. */
+  static void copyWords(byte[] source, int wordIndex, int[] target, int offset, int count) {
+    int i = 0;
+    for (; i <= count - INTS.length(); i += INTS.length()) {
+      ByteVector.fromArray(BYTES, source, (wordIndex + i) * Integer.BYTES)
+          .reinterpretAsInts()
+          .intoArray(target, offset + i);
+    }
+    for (; i < count; i++) {
+      target[offset + i] = (int) WORD_VIEW.get(source, (wordIndex + i) * Integer.BYTES);
+    }
+  }
+
+  private static long sumSquares(int[] values, int start, int end) {
+    long sum = 0;
+    for (int i = start; i < end; i++) {
+      sum += (long) values[i] * values[i];
+    }
+    return sum;
   }
 
   private static long computeBlockSum(int[] values, int first) {

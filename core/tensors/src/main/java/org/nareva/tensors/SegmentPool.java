@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -29,6 +31,7 @@ public final class SegmentPool {
   public static final int MAX_PENDING_COUNT = 2 * THREAD_COUNT;
 
   private static final ThreadLocal<Boolean> IS_POOL_THREAD = ThreadLocal.withInitial(() -> false);
+  private static final Set<Thread> CALLERS = ConcurrentHashMap.newKeySet();
   private static final Executor EXECUTOR =
       Executors.newFixedThreadPool(
           THREAD_COUNT, Thread.ofPlatform().daemon().name("segment-", 0).factory());
@@ -49,6 +52,11 @@ public final class SegmentPool {
   }
 
   private SegmentPool() {}
+
+  /** Returns whether the pool is working for {@code thread}. */
+  public static boolean isServing(Thread thread) {
+    return CALLERS.contains(thread);
+  }
 
   public static void forEach(List<Segment> segments, Task task) throws IOException {
     mapInOrder(
@@ -87,6 +95,7 @@ public final class SegmentPool {
       return;
     }
     var hasEnded = new AtomicBoolean();
+    CALLERS.add(Thread.currentThread());
     Queue<CompletableFuture<T>> pending = new ArrayDeque<>();
     Iterator<Segment> unsubmitted = segments.iterator();
     try {
@@ -102,6 +111,7 @@ public final class SegmentPool {
     } finally {
       hasEnded.set(true);
       pending.forEach(future -> future.handle((_, _) -> true).join());
+      CALLERS.remove(Thread.currentThread());
     }
   }
 

@@ -1,16 +1,12 @@
 package org.nareva.site.release;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.security.DigestOutputStream;
-import java.security.MessageDigest;
 import org.nareva.client.Blobs;
-import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Header;
 import org.nareva.site.storage.SiteStorage;
 import org.nareva.storage.BlobId;
@@ -56,17 +52,10 @@ public final class Outbox {
     return directory.resolve(round + SUFFIX);
   }
 
-  /** Writes a payload, which is durable only after {@link #syncPayload}. */
-  BlobRef writePayload(long round, DurableFiles.Writer writer) throws IOException {
+  /** Starts a payload, which is durable only after {@link #syncPayload}. */
+  PayloadFile createPayload(long round) throws IOException {
     SiteStorage.restoreSubdirectory(directory);
-    MessageDigest digest = BlobId.createDigest();
-    try (var output = new DigestOutputStream(new BlockOutputStream(getPath(round)), digest)) {
-      writer.writeTo(output);
-    }
-    return BlobRef.newBuilder()
-        .setHash(ByteString.copyFrom(digest.digest()))
-        .setSize(Files.size(getPath(round)))
-        .build();
+    return new PayloadFile(getPath(round));
   }
 
   public void syncPayload(long round) throws IOException {
