@@ -233,6 +233,11 @@ public final class NodeConfig {
         .map(sha256 -> InitialModel.readVerified(initialModelFile, sha256));
   }
 
+  /** Returns where the initial model is, if this node has it. */
+  public Path getInitialModelFile() {
+    return initialModelFile;
+  }
+
   private static <T> T requirePresent(@Nullable T value, Member member, String name) {
     if (value == null) {
       throw new IllegalStateException(member.role() + " " + member.id() + " has no " + name);

@@ -1,5 +1,7 @@
 package org.nareva.site;
 
+import com.google.protobuf.ByteString;
+import java.io.OutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -79,6 +81,21 @@ final class ModelCache {
     };
   }
 
+  /** Starts an empty cache from the site's own copy of version 0, which a fetch then verifies. */
+  void seedWeights(Path initialFile, ByteString hash) {
+    try {
+      if (Files.isRegularFile(initialFile) && !readHeldRecord().hasWeights()) {
+        BlobRef weights = BlobRef.newBuilder().setHash(hash).setSize(Files.size(initialFile)).build();
+        try (OutputStream output = Files.newOutputStream(getPath(weights))) {
+          Files.copy(initialFile, output);
+        }
+        Files.write(directory.resolve(RECORD_FILE_NAME), Version.newBuilder().setWeights(weights).build().toByteArray());
+      }
+    } catch (IOException failure) {
+      LOGGER.warn("cannot copy {}, so it will be downloaded: {}", initialFile, failure.toString());
+    }
+  }
+
   Path getPath(BlobRef model) {
     return directory.resolve(Hashes.toHex(model.getHash()));
   }
@@ -102,7 +119,7 @@ final class ModelCache {
   void prefetchWeights(Version version, Source source) throws IOException, InterruptedException {
     BlobRef weights = version.getWeights();
     Version held = readHeldRecord();
-    if (!held.hasWeights()
+    if (held.getFederation().isEmpty() // None, or the seed.
         || held.getNumber() < version.getNumber()
         || (held.equals(version) && FileStamp.read(getPath(weights)).size() < weights.getSize())) {
       fetchModel(version, weights, source);

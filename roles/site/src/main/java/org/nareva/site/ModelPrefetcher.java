@@ -1,5 +1,6 @@
 package org.nareva.site;
 
+import org.nareva.protocol.v1.Version;
 import java.io.IOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ModelPrefetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(ModelPrefetcher.class);
-  private static final Duration OPENING_TIMEOUT = Duration.ofSeconds(5);
 
   private final SiteContext site;
   private @Nullable Thread thread;
@@ -54,17 +54,9 @@ final class ModelPrefetcher {
   }
 
   private void prefetchVersion(SignedVersion signed) throws InterruptedException {
-    Roster roster = site.config().getRoster();
-    RoundSubscription subscription = site.subscription();
-    Duration roundAge = Duration.ofNanos(System.nanoTime() - subscription.getOpenedAtNanos());
-    if (roundAge.compareTo(roster.getSettings().schedule().period()) >= 0) {
-      // The next round is due. Unless training is paused, its region is downloading the same file.
-      Thread.sleep(OPENING_TIMEOUT);
-    }
     try {
-      site.models()
-          .prefetchWeights(
-              VersionSignatures.verify(signed, roster), site.upstream()::downloadAsReader);
+      Version version = VersionSignatures.verify(signed, site.config().getRoster());
+      site.models().prefetchWeights(version, ModelCache.createSource(site.upstream(), version));
     } catch (IOException | RuntimeException failure) {
       if (Thread.interrupted()) {
         throw new InterruptedException();

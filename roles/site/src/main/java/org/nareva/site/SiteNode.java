@@ -1,5 +1,6 @@
 package org.nareva.site;
 
+import com.google.protobuf.ByteString;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -110,6 +111,10 @@ public final class SiteNode implements AutoCloseable {
       var outbox = new Outbox(directory);
       ReleaseWarmUp.runAtStartUp(config, outbox, process.getSiteCount());
       var models = new ModelCache(directory);
+      String initialHash = config.getRoster().getSettings().initialModelSha256();
+      if (initialHash != null) {
+        models.seedWeights(config.getInitialModelFile(), ByteString.fromHex(initialHash));
+      }
       var training = new Training(config, plan);
       Optional<SnapshotWatcher> snapshotWatcher =
           SnapshotWatcher.create(config, training, process.getReloadPermit());

@@ -130,6 +130,17 @@ class ModelCacheTest {
     assertThat(fetchVersion(3)).contains(getWeights(3));
   }
 
+  @Test
+  void ownCopyOfTheInitialModelSavesItsDownloadUnlessItDiffers() throws Exception {
+    Path initialFile = Files.write(directory.resolve("initial"), files.get(getWeights(0)));
+    cache.seedWeights(initialFile, getWeights(0).getHash());
+    assertThat(fetchVersion(1)).containsExactly(getDelta(1));
+
+    cache = new ModelCache(directory.resolve("other"));
+    cache.seedWeights(Files.write(initialFile, files.get(getWeights(5))), getWeights(0).getHash());
+    assertThat(fetchVersion(0)).containsExactly(getWeights(0));
+  }
+
   /** Returns the downloaded files. */
   private List<BlobRef> fetchVersion(int number) throws IOException, InterruptedException {
     downloads.clear();
@@ -172,6 +183,7 @@ class ModelCacheTest {
     versions.add(
         Version.newBuilder()
             .setNumber(versions.size())
+.setFederation("test")
             .setWeights(putWeights())
             .setDelta(putFile(Files.readAllBytes(file)))
             .build());

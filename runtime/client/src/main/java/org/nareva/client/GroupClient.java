@@ -1,5 +1,6 @@
 package org.nareva.client;
 
+import java.util.function.LongConsumer;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
@@ -342,6 +343,12 @@ public final class GroupClient implements Upstream {
    */
   public ByteString publishModel(PublishRequest request, @Nullable Path file, Duration timeout)
       throws IOException, InterruptedException {
+    return publishModel(request, file, timeout, _ -> {});
+  }
+
+  /** Also gives {@code onProgress} the number of bytes that the current attempt has sent. */
+  public ByteString publishModel(PublishRequest request, @Nullable Path file, Duration timeout, LongConsumer onProgress)
+      throws IOException, InterruptedException {
     BlobRef weights =
         request.hasFile()
             ? request.getFile()
@@ -349,7 +356,7 @@ public final class GroupClient implements Upstream {
                 .getWeights();
     ByteString claimed =
         createOperation("PublishModel", timeout)
-            .callLeader(new Publication(config, request, weights, file)::sendTo);
+            .callLeader(new Publication(config, request, weights, file, onProgress)::sendTo);
     ByteString record = getVersion(OptionalLong.of(Versions.parse(claimed).getNumber()), timeout);
     if (!Versions.parse(record).getRequestId().equals(request.getRequestId())) {
       throw new IOException("the leader confirmed a version of another request_id");

@@ -1,5 +1,6 @@
 package org.nareva.client;
 
+import java.util.function.LongConsumer;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusException;
@@ -16,12 +17,12 @@ import org.nareva.protocol.v1.Version;
 
 /** An operator's request to save {@code weights} as the next version. */
 record Publication(
-    NodeConfig operator, PublishRequest request, BlobRef weights, @Nullable Path file) {
+    NodeConfig operator, PublishRequest request, BlobRef weights, @Nullable Path file, LongConsumer onProgress) {
   /** Learns the predecessor's hash, sends an approval for it, and returns the unverified record. */
   ByteString sendTo(Target target) throws IOException, StatusException, InterruptedException {
-    PublishReply reply = Transfers.publishModel(target, request, null);
+    PublishReply reply = Transfers.publishModel(target, request, null, _ -> {});
     if (reply.getVersion().isEmpty()) {
-      reply = Transfers.publishModel(target, addApproval(reply.getPreviousHash()), file);
+      reply = Transfers.publishModel(target, addApproval(reply.getPreviousHash()), file, onProgress);
     }
     if (reply.getVersion().isEmpty()) {
       throw Status.ABORTED.withDescription("another version was saved first").asException();

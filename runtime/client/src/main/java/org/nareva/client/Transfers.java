@@ -1,5 +1,6 @@
 package org.nareva.client;
 
+import java.util.function.LongConsumer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.MethodDescriptor;
@@ -109,14 +110,15 @@ final class Transfers {
     return data;
   }
 
-  static PublishReply publishModel(Target target, PublishRequest request, @Nullable Path file)
+  static PublishReply publishModel(Target target, PublishRequest request, @Nullable Path file, LongConsumer onProgress)
       throws IOException, StatusException, InterruptedException {
     try (InputStream input =
             file == null ? InputStream.nullInputStream() : Files.newInputStream(file);
         var call =
             new ReplicaCall<>(target, AggregatorGrpc.getPublishModelMethod(), STREAM_TIMEOUT)) {
       PublishChunk chunk = PublishChunk.newBuilder().setRequest(request).build();
-      while (call.sendRequest(chunk)) {
+      for (long size = 0; call.sendRequest(chunk); size += chunk.getData().size()) {
+        onProgress.accept(size);
         byte[] data = input.readNBytes(CHUNK_SIZE);
         if (data.length == 0) {
           break;

@@ -1,5 +1,6 @@
 package org.nareva.cli.model;
 
+import org.nareva.cli.common.ProgressBar;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -121,11 +122,11 @@ abstract class PublishCommand implements Callable<Integer> {
         .plus(options.getTimeout());
   }
 
-  private static Version sendRequest(
+  private Version sendRequest(
       GroupClient client, PublishRequest request, @Nullable Path file, Duration timeout)
       throws IOException, InterruptedException {
-    try {
-      return Version.parseFrom(client.publishModel(request, file, timeout));
+    try (var progress = ProgressBar.create(spec.commandLine().getErr())) {
+      return Version.parseFrom(client.publishModel(request, file, timeout, size -> progress.reportProgress("Uploading", size, request.getFile().getSize())));
     } catch (RefusedException e) {
       if (e.getReason() == Reason.INVALID_MODEL || e.getReason() == Reason.NOT_FOUND) {
         throw new IllegalArgumentException(e.getRefusal().getDetail(), e);

@@ -1,5 +1,8 @@
 package org.nareva.aggregator.copies;
 
+import org.nareva.aggregator.state.RegionalRecords;
+import java.util.function.BooleanSupplier;
+import java.util.Optional;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -56,6 +59,7 @@ public final class VersionFileCopier {
   private static final long ROUND_BYTES_PER_SECOND = 256 << 10;
 
   private static final Duration OPENING_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration PREFETCH_DELAY = Duration.ofMillis(200);
   private static final Duration CHECK_IN_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
@@ -188,6 +192,7 @@ public final class VersionFileCopier {
         removeFiles(selection.removableFiles());
       }
       Set<BlobRef> storedFiles = Set.copyOf(copies.getFilesList());
+      prefetchModel(copies);
       for (List<BlobRef> files : selection.requiredFiles()) {
         if (!storedFiles.containsAll(files) && tryCopyVersion(files) && hasNewChain(copies)) {
           break;
@@ -200,6 +205,20 @@ public final class VersionFileCopier {
         var _ = tryCopyVersion(selection.newestModelFiles());
       }
       stateChanged.waitUntil(() -> hasNewChain(copies), IDLE_TIMEOUT);
+    }
+  }
+
+  /** Stores the next round's model, unless that round opens at once and fetches it itself. */
+  private void prefetchModel(CopyState copies) throws IOException, InterruptedException {
+    Optional<BlobRef> model = RegionalRecords.findPrefetchedFile(copies).filter(file -> !copies.getFilesList().contains(file));
+    BooleanSupplier isNeeded = () -> isInRound() && model.equals(Optional.of(nationalView.get().getModel()));
+    if (model.isPresent() && !replica.applied.stateChanged.waitUntil(isNeeded, PREFETCH_DELAY)) {
+      try {
+        copyFile(model.get(), /* isRequested= */ false);
+      } catch (RefusedException | UnavailableException e) {
+        // The round fetches it. The replay files must not wait for it.
+        replica.listener.accept(new AggregatorEvent.StepFailed("PrefetchModel", e));
+      }
     }
   }
 

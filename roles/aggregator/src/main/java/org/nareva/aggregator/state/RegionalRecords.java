@@ -1,5 +1,7 @@
 package org.nareva.aggregator.state;
 
+import org.nareva.documents.Versions;
+import org.nareva.protocol.v1.BlobRef;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
@@ -30,15 +32,23 @@ public final class RegionalRecords {
         .map(entry -> entry.getVersion().toBuilder().setRecord(records.get((int) number)).build());
   }
 
-  /**
-   * Returns the version that sites should fetch before the next round. A training copy is small.
-   */
-  public static Optional<SignedVersion> findAnnouncement(GroupState state) {
-    long number = state.getCopies().getServedCount() - 1;
-    return number < 0 || Rounds.isInProgress(state.getRound())
+  /** Returns the next round's model, if it is large enough to be fetched ahead of that round. */
+  public static Optional<BlobRef> findPrefetchedFile(CopyState copies) {
+    return copies.getServedCount() == 0
         ? Optional.empty()
-        : findSignedVersion(state, number)
-            .filter(signed -> !Rounds.parseVersion(signed.getRecord()).hasTrainingCopy());
+        : Optional.of(Rounds.parseVersion(copies.getRecords((int) copies.getServedCount() - 1)))
+            .filter(version -> !version.hasTrainingCopy())
+            .map(Versions::getTrainingModel);
+  }
+
+  /** Returns the version that sites can fetch from this region before the next round. */
+  public static Optional<SignedVersion> findAnnouncement(GroupState state) {
+    CopyState copies = state.getCopies();
+    return Rounds.isInProgress(state.getRound())
+        ? Optional.empty()
+        : findPrefetchedFile(copies)
+            .filter(copies.getFilesList().reversed()::contains)
+            .flatMap(_ -> findSignedVersion(state, copies.getServedCount() - 1));
   }
 
   /** Returns the last record with its signatures, or the default instance if there is none. */
