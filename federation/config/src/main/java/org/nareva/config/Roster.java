@@ -48,6 +48,7 @@ public final class Roster {
 
   private final Signed signed;
   private final ByteString hash;
+  private volatile ByteString fileHash = ByteString.EMPTY;
   private final String federation;
   private final long version;
   private final Settings settings;
@@ -308,6 +309,14 @@ public final class Roster {
   /** Returns the content of the roster file. */
   public ByteString toBytes() {
     return signed.toByteString();
+  }
+
+  /** Returns the hash of {@link #toBytes}. */
+  public ByteString getFileHash() {
+    if (fileHash.isEmpty()) {
+      fileHash = Hashes.compute(toBytes());
+    }
+    return fileHash;
   }
 
   public String getFederation() {

@@ -13,11 +13,19 @@ final class StallPolicy {
   /** The timeout returns to its minimum after this many responsive ticks in a row. */
   static final int RESET_TICKS = 30_000 / ConnectionTicker.TICK_MILLIS;
 
+  private static final int SILENCE_FACTOR = 4;
+
+  private boolean isReplaced;
   private int timeoutTicks = MIN_TIMEOUT_TICKS;
   private long silentTicks;
   private long responsiveTicks;
 
+  /** A server that answers after a long silence is slow, and gets a longer timeout. */
   synchronized void recordRead() {
+    if (isUnresponsive() && !isReplaced) {
+      timeoutTicks = Math.clamp(SILENCE_FACTOR * silentTicks, timeoutTicks, MAX_TIMEOUT_TICKS);
+    }
+    isReplaced = false;
     silentTicks = 0;
   }
 
@@ -33,6 +41,7 @@ final class StallPolicy {
   }
 
   synchronized void recordReplacement() {
+    isReplaced = true;
     timeoutTicks = Math.min(2 * timeoutTicks, MAX_TIMEOUT_TICKS);
   }
 
