@@ -1,9 +1,9 @@
 package org.nareva.site;
 
 import com.google.protobuf.ByteString;
-import java.io.OutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -85,11 +85,14 @@ final class ModelCache {
   void seedWeights(Path initialFile, ByteString hash) {
     try {
       if (Files.isRegularFile(initialFile) && !readHeldRecord().hasWeights()) {
-        BlobRef weights = BlobRef.newBuilder().setHash(hash).setSize(Files.size(initialFile)).build();
+        BlobRef weights =
+            BlobRef.newBuilder().setHash(hash).setSize(Files.size(initialFile)).build();
         try (OutputStream output = Files.newOutputStream(getPath(weights))) {
           Files.copy(initialFile, output);
         }
-        Files.write(directory.resolve(RECORD_FILE_NAME), Version.newBuilder().setWeights(weights).build().toByteArray());
+        Files.write(
+            directory.resolve(RECORD_FILE_NAME),
+            Version.newBuilder().setWeights(weights).build().toByteArray());
       }
     } catch (IOException failure) {
       LOGGER.warn("cannot copy {}, so it will be downloaded: {}", initialFile, failure.toString());

@@ -1,13 +1,10 @@
 package org.nareva.site;
 
-import org.nareva.protocol.v1.Version;
 import java.io.IOException;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
-import org.nareva.client.RoundSubscription;
-import org.nareva.config.Roster;
 import org.nareva.documents.VersionSignatures;
 import org.nareva.protocol.v1.SignedVersion;
+import org.nareva.protocol.v1.Version;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,7 +1,7 @@
 package org.nareva.site;
 
-import com.google.protobuf.ByteString;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -183,7 +183,7 @@ class ModelCacheTest {
     versions.add(
         Version.newBuilder()
             .setNumber(versions.size())
-.setFederation("test")
+            .setFederation("test")
             .setWeights(putWeights())
             .setDelta(putFile(Files.readAllBytes(file)))
             .build());

@@ -1,6 +1,5 @@
 package org.nareva.client;
 
-import java.util.function.LongConsumer;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
@@ -23,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.ReplicaCall.Target;
@@ -351,7 +351,8 @@ public final class GroupClient implements Upstream {
   }
 
   /** Also gives {@code onProgress} the number of bytes that the current attempt has sent. */
-  public ByteString publishModel(PublishRequest request, @Nullable Path file, Duration timeout, LongConsumer onProgress)
+  public ByteString publishModel(
+      PublishRequest request, @Nullable Path file, Duration timeout, LongConsumer onProgress)
       throws IOException, InterruptedException {
     BlobRef weights =
         request.hasFile()

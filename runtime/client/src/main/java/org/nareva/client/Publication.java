@@ -1,11 +1,11 @@
 package org.nareva.client;
 
-import java.util.function.LongConsumer;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.ReplicaCall.Target;
 import org.nareva.config.NodeConfig;
@@ -17,12 +17,17 @@ import org.nareva.protocol.v1.Version;
 
 /** An operator's request to save {@code weights} as the next version. */
 record Publication(
-    NodeConfig operator, PublishRequest request, BlobRef weights, @Nullable Path file, LongConsumer onProgress) {
+    NodeConfig operator,
+    PublishRequest request,
+    BlobRef weights,
+    @Nullable Path file,
+    LongConsumer onProgress) {
   /** Learns the predecessor's hash, sends an approval for it, and returns the unverified record. */
   ByteString sendTo(Target target) throws IOException, StatusException, InterruptedException {
     PublishReply reply = Transfers.publishModel(target, request, null, _ -> {});
     if (reply.getVersion().isEmpty()) {
-      reply = Transfers.publishModel(target, addApproval(reply.getPreviousHash()), file, onProgress);
+      reply =
+          Transfers.publishModel(target, addApproval(reply.getPreviousHash()), file, onProgress);
     }
     if (reply.getVersion().isEmpty()) {
       throw Status.ABORTED.withDescription("another version was saved first").asException();

@@ -1,6 +1,5 @@
 package org.nareva.client;
 
-import java.util.function.LongConsumer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.MethodDescriptor;
@@ -15,6 +14,7 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.ReplicaCall.Target;
 import org.nareva.protocol.v1.AggregatorGrpc;
@@ -110,7 +110,8 @@ final class Transfers {
     return data;
   }
 
-  static PublishReply publishModel(Target target, PublishRequest request, @Nullable Path file, LongConsumer onProgress)
+  static PublishReply publishModel(
+      Target target, PublishRequest request, @Nullable Path file, LongConsumer onProgress)
       throws IOException, StatusException, InterruptedException {
     try (InputStream input =
             file == null ? InputStream.nullInputStream() : Files.newInputStream(file);

@@ -99,8 +99,7 @@ public final class ModelDownload {
   private static void downloadBlob(GroupClient client, BlobRef blob, Path file, Duration timeout)
       throws IOException, InterruptedException {
     var errorOutput = new PrintWriter(System.err, false, StandardCharsets.UTF_8);
-    try (var progress =
-            ProgressBar.create(errorOutput);
+    try (var progress = ProgressBar.create(errorOutput);
         var target =
             new DownloadTarget(
                 file, size -> progress.reportProgress("Downloading", size, blob.getSize()))) {

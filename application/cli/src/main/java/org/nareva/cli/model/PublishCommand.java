@@ -1,6 +1,5 @@
 package org.nareva.cli.model;
 
-import org.nareva.cli.common.ProgressBar;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -13,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.nareva.cli.common.ClientOptions;
+import org.nareva.cli.common.ProgressBar;
 import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.client.RosterWatcher;
@@ -126,7 +126,12 @@ abstract class PublishCommand implements Callable<Integer> {
       GroupClient client, PublishRequest request, @Nullable Path file, Duration timeout)
       throws IOException, InterruptedException {
     try (var progress = ProgressBar.create(spec.commandLine().getErr())) {
-      return Version.parseFrom(client.publishModel(request, file, timeout, size -> progress.reportProgress("Uploading", size, request.getFile().getSize())));
+      return Version.parseFrom(
+          client.publishModel(
+              request,
+              file,
+              timeout,
+              size -> progress.reportProgress("Uploading", size, request.getFile().getSize())));
     } catch (RefusedException e) {
       if (e.getReason() == Reason.INVALID_MODEL || e.getReason() == Reason.NOT_FOUND) {
         throw new IllegalArgumentException(e.getRefusal().getDetail(), e);

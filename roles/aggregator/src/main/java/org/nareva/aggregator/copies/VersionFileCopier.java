@@ -1,8 +1,5 @@
 package org.nareva.aggregator.copies;
 
-import org.nareva.aggregator.state.RegionalRecords;
-import java.util.function.BooleanSupplier;
-import java.util.Optional;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -12,6 +9,7 @@ import java.nio.channels.Channels;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -20,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.group.LocalReplica;
@@ -27,6 +26,7 @@ import org.nareva.aggregator.group.Signal;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.FileRetention;
 import org.nareva.aggregator.state.FileRetention.Selection;
+import org.nareva.aggregator.state.RegionalRecords;
 import org.nareva.aggregator.state.StoredFiles;
 import org.nareva.aggregator.transfers.Downloads;
 import org.nareva.aggregator.v1.CopyCommand;
@@ -210,8 +210,11 @@ public final class VersionFileCopier {
 
   /** Stores the next round's model, unless that round opens at once and fetches it itself. */
   private void prefetchModel(CopyState copies) throws IOException, InterruptedException {
-    Optional<BlobRef> model = RegionalRecords.findPrefetchedFile(copies).filter(file -> !copies.getFilesList().contains(file));
-    BooleanSupplier isNeeded = () -> isInRound() && model.equals(Optional.of(nationalView.get().getModel()));
+    Optional<BlobRef> model =
+        RegionalRecords.findPrefetchedFile(copies)
+            .filter(file -> !copies.getFilesList().contains(file));
+    BooleanSupplier isNeeded =
+        () -> isInRound() && model.equals(Optional.of(nationalView.get().getModel()));
     if (model.isPresent() && !replica.applied.stateChanged.waitUntil(isNeeded, PREFETCH_DELAY)) {
       try {
         copyFile(model.get(), /* isRequested= */ false);

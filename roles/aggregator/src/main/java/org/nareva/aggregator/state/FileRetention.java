@@ -22,7 +22,9 @@ public final class FileRetention {
   /** Bounds the derived files of recent versions, which only shorten a restore or a read. */
   private static final long MAX_MODEL_SIZE = 512L << 20;
 
-  /** Larger weights would take the link from the next round's delta, so only checkpoints have them. */
+  /**
+   * Larger weights would take the link from the next round's delta, so only checkpoints have them.
+   */
   private static final long MAX_COPIED_WEIGHTS_SIZE = 64L << 20;
 
   /**
@@ -68,7 +70,8 @@ public final class FileRetention {
       List<BlobRef> replayFiles = StoredFiles.listReplayFiles(records.get(number));
       List<BlobRef> modelFiles = Derivations.getDerivedModelFiles(version);
       if (orderRegions(regionIds, number).indexOf(regionId) < COPY_COUNT) {
-        boolean isLarge = version.hasDelta() && version.getWeights().getSize() > MAX_COPIED_WEIGHTS_SIZE;
+        boolean isLarge =
+            version.hasDelta() && version.getWeights().getSize() > MAX_COPIED_WEIGHTS_SIZE;
         newestModelFiles = requiredFiles.size() == 1 && !isLarge ? modelFiles : newestModelFiles;
         requiredFiles.add(replayFiles);
       }

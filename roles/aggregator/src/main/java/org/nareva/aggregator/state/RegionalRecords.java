@@ -1,13 +1,13 @@
 package org.nareva.aggregator.state;
 
-import org.nareva.documents.Versions;
-import org.nareva.protocol.v1.BlobRef;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
 import org.nareva.aggregator.v1.CopyState;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.RecordSignatures;
+import org.nareva.documents.Versions;
+import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.SignedVersion;
 
 /** The versions that a region can serve without the national tier. */
