@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.ReplicaCall.Target;
@@ -346,6 +347,13 @@ public final class GroupClient implements Upstream {
    */
   public ByteString publishModel(PublishRequest request, @Nullable Path file, Duration timeout)
       throws IOException, InterruptedException {
+    return publishModel(request, file, timeout, _ -> {});
+  }
+
+  /** Also gives {@code onProgress} the number of bytes that the current attempt has sent. */
+  public ByteString publishModel(
+      PublishRequest request, @Nullable Path file, Duration timeout, LongConsumer onProgress)
+      throws IOException, InterruptedException {
     BlobRef weights =
         request.hasFile()
             ? request.getFile()
@@ -353,7 +361,7 @@ public final class GroupClient implements Upstream {
                 .getWeights();
     ByteString claimed =
         createOperation("PublishModel", timeout)
-            .callLeader(new Publication(config, request, weights, file)::sendTo);
+            .callLeader(new Publication(config, request, weights, file, onProgress)::sendTo);
     ByteString record = getVersion(OptionalLong.of(Versions.parse(claimed).getNumber()), timeout);
     if (!Versions.parse(record).getRequestId().equals(request.getRequestId())) {
       throw new IOException("the leader confirmed a version of another request_id");

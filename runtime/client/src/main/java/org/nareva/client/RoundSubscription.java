@@ -14,11 +14,13 @@ import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
 import org.nareva.config.Schedule;
 import org.nareva.protocol.SoftwareVersion;
+import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.HostNotice;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.RoundDirective;
 import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.SignedVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +44,7 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   private RoundView view = RoundView.getDefaultInstance();
   private @Nullable RoundView firstView;
   private RoundDirective directive = RoundDirective.getDefaultInstance();
+  private SignedVersion announcedVersion = SignedVersion.getDefaultInstance();
   private long openedAtNanos;
   private long answeredAtNanos = System.nanoTime();
   private HostNotice notice = HostNotice.getDefaultInstance();
@@ -100,6 +103,7 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
       report = next;
       hasNewReport = true;
       LockSupport.unpark(thread);
+      notifyAll();
     }
   }
 
@@ -160,6 +164,16 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     return view;
   }
 
+  /** Returns the region's latest version, once that is not {@code known} and the site checks in. */
+  public synchronized SignedVersion awaitAnnouncedVersion(SignedVersion known)
+      throws InterruptedException {
+    while (announcedVersion.equals(known)
+        || report.getCheckIn().equals(CheckIn.getDefaultInstance())) {
+      wait();
+    }
+    return announcedVersion;
+  }
+
   @Override
   public synchronized ChildReport takeReport() {
     hasNewReport = false;
@@ -185,6 +199,11 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
 
   @Override
   public synchronized void handleView(RoundView next) {
+    if (next.hasAnnouncedVersion()) {
+      announcedVersion = next.getAnnouncedVersion();
+      notifyAll();
+      return;
+    }
     boolean endsOutage = System.nanoTime() - answeredAtNanos >= Schedule.SEARCH_DELAY.toNanos();
     answeredAtNanos = System.nanoTime();
     // Unlike an acknowledgement, even the view before round 1 has a model.

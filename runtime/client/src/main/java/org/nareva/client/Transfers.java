@@ -14,6 +14,7 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.ReplicaCall.Target;
 import org.nareva.protocol.v1.AggregatorGrpc;
@@ -109,14 +110,16 @@ final class Transfers {
     return data;
   }
 
-  static PublishReply publishModel(Target target, PublishRequest request, @Nullable Path file)
+  static PublishReply publishModel(
+      Target target, PublishRequest request, @Nullable Path file, LongConsumer onProgress)
       throws IOException, StatusException, InterruptedException {
     try (InputStream input =
             file == null ? InputStream.nullInputStream() : Files.newInputStream(file);
         var call =
             new ReplicaCall<>(target, AggregatorGrpc.getPublishModelMethod(), STREAM_TIMEOUT)) {
       PublishChunk chunk = PublishChunk.newBuilder().setRequest(request).build();
-      while (call.sendRequest(chunk)) {
+      for (long size = 0; call.sendRequest(chunk); size += chunk.getData().size()) {
+        onProgress.accept(size);
         byte[] data = input.readNBytes(CHUNK_SIZE);
         if (data.length == 0) {
           break;
