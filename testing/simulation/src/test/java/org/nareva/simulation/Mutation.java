@@ -1,7 +1,7 @@
 package org.nareva.simulation;
 
-import java.util.List;
 import java.util.EnumSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.state.GroupTransitions;
 import org.nareva.aggregator.state.Rounds;
@@ -61,7 +61,8 @@ enum Mutation {
       return state;
     }
     if ((mutation == MOVE_DROPS_RECEIPT || mutation == MOVE_REOPENS_LIST) && command.hasMoveTo()) {
-      return GroupTransitions.apply(tier, dropReceipt(mutation, state, command.getChildId()), command);
+      return GroupTransitions.apply(
+          tier, dropReceipt(mutation, state, command.getChildId()), command);
     }
     GroupState next = GroupTransitions.apply(tier, state, command);
     Round.Builder mutated = next.getRound().toBuilder();

@@ -73,7 +73,8 @@ final class RegionalLeader extends Leader {
   }
 
   RegionalLeader getRegionLeader(String id) {
-    RegionalLeader leader = id.equals(regionId) ? this : adoptions.getOrDefault(id, endedAdoptions.get(id));
+    RegionalLeader leader =
+        id.equals(regionId) ? this : adoptions.getOrDefault(id, endedAdoptions.get(id));
     if (leader == null) {
       throw new RefusedException(Reason.ROUND_NOT_READY, "this group has not adopted " + id);
     }
@@ -150,9 +151,7 @@ final class RegionalLeader extends Leader {
   @Override
   CompletableFuture<?> performAction(Action action, Task task) {
     return switch ((Action.Regional) action) {
-      case Action.CopyVersionFiles _,
-          Action.CheckReceipts _,
-          Action.UploadTrial _ ->
+      case Action.CopyVersionFiles _, Action.CheckReceipts _, Action.UploadTrial _ ->
           throw new IllegalStateException("RegionalPolicy does not return " + action);
       case Action.FetchModelAndOpen _ ->
           commitCommand(addBaseVersion(RegionalPolicy.createOpening(state.getRound(), inputs)));

@@ -126,7 +126,8 @@ class SimulationTest {
     // Its schedules take several times as long.
     var standbys =
         new Federation(directory.resolve("standbys"), List.of(10, 9, 8), /* hasStandbys= */ true);
-    return List.of(oneRegion, twoRegions, standbys, twoRegions, oneRegion, twoRegions, oneRegion, twoRegions);
+    return List.of(
+        oneRegion, twoRegions, standbys, twoRegions, oneRegion, twoRegions, oneRegion, twoRegions);
   }
 
   private static Outcome runSchedule(

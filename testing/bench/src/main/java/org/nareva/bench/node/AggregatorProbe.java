@@ -1,15 +1,13 @@
 package org.nareva.bench.node;
 
-import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.bench.control.NodeEvent;
 import org.nareva.bench.control.NodeEvent.Kind;
@@ -24,7 +22,8 @@ import org.nareva.transport.ServerLimits;
  * Reports an aggregator's events to the runner.
  *
  * <p>In a round with an {@code uploading} trigger it also splits each upload's first chunk in two,
- * so that even a payload of one chunk is seen partly stored. That includes other groups' triggers, for a standby.
+ * so that even a payload of one chunk is seen partly stored. That includes other groups' triggers,
+ * for a standby.
  */
 final class AggregatorProbe implements Consumer<AggregatorEvent>, ServerInterceptor {
   private final RunnerConnection runner;
