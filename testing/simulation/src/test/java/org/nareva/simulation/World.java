@@ -15,7 +15,7 @@ import org.nareva.documents.RoundSpec;
 /** The nodes of one schedule. */
 final class World {
   /** The time that a federation has to save a new round once the faults stop. */
-  private static final int RECOVERY_MILLIS = 6 * Federation.PERIOD_MILLIS;
+  private static final long RECOVERY_MILLIS = 6L * Federation.PERIOD_MILLIS;
 
   /** A grant, a reservation and an acceptance for each site, and the round's own steps. */
   private static final int MAX_COMMITS_PER_ROUND = 32;
