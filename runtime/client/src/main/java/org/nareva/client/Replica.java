@@ -38,14 +38,12 @@ record Replica(String id, Channel channel, BooleanSupplier unresponsive, @Nullab
 
   /**
    * Creates a call whose listener runs on the transport's thread. It does not inherit the gRPC
-   * context of a server handler that may be the caller: only {@code timeout} bounds it.
+   * context of a server handler that may be the caller: only its own deadline bounds it.
    */
-  <Q, R> ClientCall<Q, R> createCall(MethodDescriptor<Q, R> method, Duration timeout) {
-    CallOptions options =
-        CallOptions.DEFAULT.withDeadlineAfter(timeout).withExecutor(Runnable::run);
+  <Q, R> ClientCall<Q, R> createCall(MethodDescriptor<Q, R> method, CallOptions options) {
     Context previous = Context.ROOT.attach();
     try {
-      return channel.newCall(method, options);
+      return channel.newCall(method, options.withExecutor(Runnable::run));
     } finally {
       Context.ROOT.detach(previous);
     }
@@ -54,7 +52,7 @@ record Replica(String id, Channel channel, BooleanSupplier unresponsive, @Nullab
   CompletableFuture<ReplicaStatus> requestStatus(Duration timeout) {
     var result = new CompletableFuture<ReplicaStatus>();
     ClientCalls.asyncUnaryCall(
-        createCall(AggregatorGrpc.getGetStatusMethod(), timeout),
+        createCall(AggregatorGrpc.getGetStatusMethod(), CallOptions.DEFAULT.withDeadlineAfter(timeout)),
         StatusRequest.getDefaultInstance(),
         new StreamObserver<ReplicaStatus>() {
           @Override

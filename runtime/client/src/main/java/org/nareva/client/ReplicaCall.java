@@ -1,6 +1,7 @@
 package org.nareva.client;
 
 import com.google.common.collect.Comparators;
+import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -55,9 +56,13 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
 
   /** Starts a call that ends after {@code timeout} at the latest. */
   ReplicaCall(Target target, MethodDescriptor<Q, R> method, Duration timeout) {
+    this(target, method, CallOptions.DEFAULT.withDeadlineAfter(timeout));
+  }
+
+  ReplicaCall(Target target, MethodDescriptor<Q, R> method, CallOptions options) {
     this.target = target;
     keepsRoute = method.getType() == MethodDescriptor.MethodType.CLIENT_STREAMING;
-    this.call = target.replica().createCall(method, timeout);
+    this.call = target.replica().createCall(method, options);
     call.start(new Listener(), new Metadata());
     call.request(BUFFERED_RESPONSE_COUNT);
   }

@@ -2,6 +2,7 @@ package org.nareva.client;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.CallOptions;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusException;
@@ -64,7 +65,7 @@ final class Transfers {
       }
       file.seek(startOffset);
       int chunkSize = target.replica().relay() == null ? CHUNK_SIZE : RELAYED_CHUNK_SIZE;
-      try (var call = new ReplicaCall<>(target, method, STREAM_TIMEOUT)) {
+      try (var call = new ReplicaCall<>(target, method, createUploadOptions(offer))) {
         // A call that is ready serializes a request before it returns, so one array suffices.
         byte[] buffer = new byte[(int) Math.min(chunkSize, size)];
         boolean open;
@@ -78,6 +79,12 @@ final class Transfers {
         return call.receiveOnlyResponse();
       }
     }
+  }
+
+  /** A summary's chunks queue for the event loop. A failover would repeat a site's queue. */
+  private static CallOptions createUploadOptions(Offer offer) {
+    CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(STREAM_TIMEOUT);
+    return offer.hasSignature() ? options.withOnReadyThreshold(2 * CHUNK_SIZE) : options;
   }
 
   /** Uploads {@code size} new random bytes, which no link can compress and no replica has. */

@@ -48,6 +48,9 @@ final class Uploads {
   /** A follower may apply the reservation only after the region has started its copy. */
   private static final Duration COPY_RESERVATION_TIMEOUT = Duration.ofSeconds(2);
 
+  /** A summary never waits for a follower, so its next chunk is deframed while one is stored. */
+  private static final int SUMMARY_READ_AHEAD_COUNT = 3;
+
   private record OpenUpload(
       Round round, Child child, PayloadWriter writer, UploadFingerprint fingerprint) {
     long getSize() {
@@ -90,7 +93,7 @@ final class Uploads {
     if (!isCopy) {
       ReadListeners.setListener(stream::recordActivity);
     }
-    stream.response.request(1);
+    stream.response.request(replica.tier == Tier.NATIONAL ? SUMMARY_READ_AHEAD_COUNT : 1);
     return stream;
   }
 
