@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import org.nareva.masking.Fingerprint;
-import org.nareva.masking.Packing;
 import org.nareva.masking.Ring;
 import org.nareva.masking.Segment;
 import org.nareva.masking.Vectors;
@@ -28,8 +27,7 @@ import org.nareva.tensors.SegmentPool;
  * The file that a site or a region uploads: the masked vector, packed at the width of its {@link
  * PayloadKind}, then a serialized {@link ShareBundle}.
  *
- * <p>The vector is processed in chunks that fit the L2 cache, through one pair of buffers. Invalid
- * content throws {@link RefusedException}; only a storage failure throws {@link IOException}.
+ * <p>Invalid content throws {@link RefusedException}; only a storage failure throws {@link IOException}.
  */
 public final class PayloadFormat {
   /** 128 KiB of values, and at most as much packed. */
@@ -37,19 +35,17 @@ public final class PayloadFormat {
 
   private PayloadFormat() {}
 
-  private interface ChunkConsumer {
-    /** Receives the elements from {@code offset} in {@code values[0, count)}; may change them. */
-    void accept(int[] values, int offset, int count);
-  }
-
   /**
-   * Writes a payload, which for {@code SITE} rounds the residues. Does not flush or close {@code
+   * Writes a payload from memory, which for {@code SITE} rounds the residues. Does not flush or close {@code
    * output}.
    */
   public static void write(
       OutputStream output, RoundSpec spec, PayloadKind kind, int[] residues, ShareBundle shares)
       throws IOException {
-    writeVector(output, spec, kind, residues, (_, _, _) -> {});
+    checkLength(residues, spec);
+    ByteBuffer packed = ByteBuffer.allocate(Math.toIntExact(spec.getVectorSize(kind)));
+    spec.createPacking(kind).pack(residues, 0, residues.length, packed);
+    output.write(packed.array());
     output.write(shares.toByteArray());
   }
 
@@ -93,16 +89,14 @@ public final class PayloadFormat {
     return sum;
   }
 
-  /** Adds the payload's vector to {@code sum}. After an exception, {@code sum} is undefined. */
+  /** Adds the payload's vector to {@code sum}, in memory. A region uses {@link SumFile} instead. */
   public static void addTo(int[] sum, Path file, RoundSpec spec, PayloadKind kind)
       throws IOException {
     checkLength(sum, spec);
     try (FileChannel channel = FileChannel.open(file)) {
-      readVector(
-          channel,
-          spec,
-          kind,
-          (values, offset, count) -> Vectors.add(spec.getModulus(), sum, offset, values, 0, count));
+      int[] values = new int[sum.length];
+      new PackedVector(channel, spec.createPacking(kind)).read(0, values, 0, values.length);
+      Vectors.add(spec.getModulus(), sum, 0, values, 0, values.length);
     }
   }
 
@@ -111,28 +105,6 @@ public final class PayloadFormat {
       throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
       return readTrailer(channel, spec, siteCount);
-    }
-  }
-
-  /** Packs a copy of each chunk, after {@code transformer} has seen it. */
-  private static void writeVector(
-      OutputStream output,
-      RoundSpec spec,
-      PayloadKind kind,
-      int[] vector,
-      ChunkConsumer transformer)
-      throws IOException {
-    checkLength(vector, spec);
-    Packing packing = spec.createPacking(kind);
-    byte[] bytes = allocateChunk(spec, packing);
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    int[] values = new int[Math.min(CHUNK_LENGTH, vector.length)];
-    for (int offset = 0; offset < vector.length; offset += CHUNK_LENGTH) {
-      int count = Math.min(CHUNK_LENGTH, vector.length - offset);
-      System.arraycopy(vector, offset, values, 0, count);
-      transformer.accept(values, offset, count);
-      packing.pack(values, 0, count, buffer.clear());
-      output.write(bytes, 0, buffer.position());
     }
   }
 
@@ -184,24 +156,6 @@ public final class PayloadFormat {
     ChannelChunks.readFully(channel, vectorSize, buffer);
     ByteString trailer = UnsafeByteOperations.unsafeWrap(buffer.array());
     return Documents.parse(ShareBundle.parser(), trailer, trailer.size(), "payload trailer");
-  }
-
-  private static void readVector(
-      FileChannel channel, RoundSpec spec, PayloadKind kind, ChunkConsumer consumer)
-      throws IOException {
-    var vector = new PackedVector(channel, spec.createPacking(kind));
-    int length = spec.getPaddedLength();
-    int[] values = new int[Math.min(CHUNK_LENGTH, length)];
-    for (int offset = 0; offset < length; offset += CHUNK_LENGTH) {
-      int count = Math.min(CHUNK_LENGTH, length - offset);
-      vector.read(offset, values, 0, count);
-      consumer.accept(values, offset, count);
-    }
-  }
-
-  private static byte[] allocateChunk(RoundSpec spec, Packing packing) {
-    int count = Math.min(CHUNK_LENGTH, spec.getPaddedLength());
-    return new byte[Math.toIntExact(packing.getPackedSize(count))];
   }
 
   private static void checkLength(int[] vector, RoundSpec spec) {
