@@ -23,6 +23,14 @@ class StallPolicyTest {
     assertThat(measureTimeoutMillis()).isEqualTo(initialMillis);
   }
 
+  @Test
+  void answerAfterALongSilenceExtendsTheTimeout() {
+    IntStream.range(0, 2_000 / ConnectionTicker.TICK_MILLIS).forEach(_ -> policy.recordTick(true));
+    policy.recordRead();
+
+    assertThat(measureTimeoutMillis()).isEqualTo(8_000);
+  }
+
   private int measureTimeoutMillis() {
     int tickCount = 0;
     for (; !policy.isStalled(); tickCount++) {
