@@ -34,8 +34,8 @@ final class ClientOptions {
   /** A status lists every refused site of the recent rounds. */
   private static final int MAX_STATUS_SIZE = 32 << 20;
 
-  /** The time in which a group must confirm the latest version, or a site tries the next host. */
-  private static final Duration HOST_TIMEOUT = Duration.ofSeconds(3);
+  /** A site tries the next host after this fraction of the command's timeout. */
+ private static final int HOST_TIMEOUT_DIVISOR = 5;
 
   @Parameters(
       index = "0",
@@ -109,22 +109,26 @@ final class ClientOptions {
     }
   }
 
-  /** A site calls its region, or else a standby. Any other node calls the national group. */
-  public static GroupClient openClient(NodeConfig config) throws InterruptedException {
-    if (config.getSelf().role() != Role.SITE) {
-      return new GroupClient(config, Roster.NATIONAL_GROUP, List.of());
-    }
+  /** A site calls its region, and any other node the national group. */
+ public static GroupClient openClient(NodeConfig config) {
+   boolean isSite = config.getSelf().role() == Role.SITE;
+   return new GroupClient(config, isSite ? config.getSelf().group() : Roster.NATIONAL_GROUP, List.of());
+ }
+
+ /** As {@link #openClient}, but a site uses the first host that can confirm the latest version. */
+ public static GroupClient openReader(NodeConfig config, Duration timeout) throws InterruptedException {
+ if (config.getSelf().role() != Role.SITE) { return openClient(config); }
     List<String> hostIds = config.getRoster().getHostIds(config.getSelf().group());
     for (String groupId : hostIds.size() > 1 ? hostIds : List.<String>of()) {
       var client = new GroupClient(config, groupId, List.of());
       try {
-        var _ = client.getVersion(OptionalLong.empty(), HOST_TIMEOUT);
+        var _ = client.getVersion(OptionalLong.empty(), timeout.dividedBy(HOST_TIMEOUT_DIVISOR));
         return client;
       } catch (UnavailableException | RefusedException _) {
         client.close();
       }
     }
     // Without the national tier, the region still serves the versions that it has.
-    return new GroupClient(config, config.getSelf().group(), List.of());
+ return openClient(config);
   }
 }

@@ -75,7 +75,7 @@ public final class ModelDownload {
   private static Version downloadWeights(
       NodeConfig config, OptionalLong number, Path path, Duration timeout)
       throws IOException, InterruptedException {
-    try (GroupClient client = ClientOptions.openClient(config)) {
+    try (GroupClient client = ClientOptions.openReader(config, timeout)) {
       Version version = fetchVersion(client, number, timeout);
       Path target = DurableFiles.resolveTarget(path).toAbsolutePath();
       Path temporary =

@@ -88,7 +88,7 @@ final class ModelFiles {
   private static boolean isSavedVersion(NodeConfig config, Path file, Duration timeout)
       throws IOException, InterruptedException {
     BlobRef weights = Blobs.toRef(BlobId.compute(file));
-    try (GroupClient client = ClientOptions.openClient(config)) {
+    try (GroupClient client = ClientOptions.openReader(config, timeout)) {
       Version latest = Version.parseFrom(client.getVersion(OptionalLong.empty(), timeout));
       for (long number = latest.getNumber(); number >= 0; number--) {
         if (hasWeights(client, number, weights, timeout)) {

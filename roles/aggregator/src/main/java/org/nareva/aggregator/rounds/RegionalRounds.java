@@ -181,7 +181,9 @@ public class RegionalRounds implements RoundRole {
   public void confirmAcceptance(long number, String childId) throws InterruptedException {
     try {
       Round round = replica.getRound();
-      // A final list may have dropped the acceptance since. Then the national tier refuses it.
+      if (round.getNumber() == number && !Rounds.getChild(round, childId).getAccepted()) {
+ throw new RefusedException(Reason.ROUND_NOT_READY, "a move has voided the acceptance");
+}
       LocalReplica.awaitResult(
           receipts.forwardAcceptance(number, round.getAssignment().getNumber(), childId));
     } catch (RefusedException e) {

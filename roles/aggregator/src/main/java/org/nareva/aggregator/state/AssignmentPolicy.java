@@ -81,7 +81,7 @@ public final class AssignmentPolicy {
     List<Command> moves = new ArrayList<>();
     for (Child region : round.getChildrenList()) {
       if (AssignmentTransitions.isMovable(round, region)
-          && !inputs.roster().getSites(region.getId()).isEmpty()) {
+          ) {
         policy
             .selectTarget(region)
             .ifPresent(groupId -> moves.add(policy.createMove(region, groupId)));
@@ -107,8 +107,7 @@ public final class AssignmentPolicy {
         || (!assigneeId.equals(region.getId()) && mayReturn(region))) {
       return Optional.of(region.getId());
     }
-    return hostIds.stream()
-        .filter(id -> !id.equals(assigneeId) && mayReplace(groups.get(id), groups.get(assigneeId)))
+    return hostIds.stream().filter(_ -> !roster.getSites(region.getId()).isEmpty()).filter(id -> !id.equals(assigneeId) && mayReplace(groups.get(id), groups.get(assigneeId)))
         .sorted(
             Comparator.comparingInt(
                 id ->
