@@ -37,6 +37,7 @@ import org.nareva.config.Identity;
 import org.nareva.config.NodeConfig;
 import org.nareva.documents.OperatorApprovals;
 import org.nareva.documents.VersionSignatures;
+import org.nareva.documents.Versions;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.BlobRef;
@@ -208,6 +209,19 @@ class DerivedVersionsTest {
 
     assertThat(federation.awaitResult(1).getRefusal().getDetail()).contains("signed its summary");
     assertThat(federation.getLatestVersion().getNumber()).isZero();
+  }
+
+  @Test
+  void regionDownloadsTheInputFilesBeforeItIsGivenTheRecord() throws Exception {
+    federation.isMethodBlocked = "CopyVersion"::equals;
+    federation.resumeTraining();
+    ScriptedLeader leader = findLeader();
+    waitUntil(() -> leader.getState().getVersionsCount() > 1);
+
+    for (BlobRef file :
+        Derivations.getInputFiles(Versions.parse(leader.getState().getVersions(1)))) {
+      waitUntil(() -> Files.exists(getFile("region-0-replica-0", file)));
+    }
   }
 
   @Test
