@@ -80,7 +80,8 @@ public final class AssignmentPolicy {
     var policy = new AssignmentPolicy(round, inputs, groups);
     List<Command> moves = new ArrayList<>();
     for (Child region : round.getChildrenList()) {
-      if (AssignmentTransitions.isMovable(round, region)
+      // An ended round may list a region that the roster has removed since.
+if (AssignmentTransitions.isMovable(round, region) && inputs.roster().getRegionIds().contains(region.getId())
           ) {
         policy
             .selectTarget(region)

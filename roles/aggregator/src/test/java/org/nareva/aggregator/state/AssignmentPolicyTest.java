@@ -1,5 +1,10 @@
 package org.nareva.aggregator.state;
 
+import org.nareva.protocol.v1.Phase;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Round;
+
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -116,6 +121,15 @@ class AssignmentPolicyTest {
   }
 
   @Test
+ void regionThatTheRosterHasRemovedDoesNotMove() {
+   Round ended = Round.newBuilder().setNumber(2).setPhase(Phase.PHASE_ENDED).addChildren(Child.newBuilder().setId("removed")).build();
+   var regions = new Liveness(Map.of(), Set.of(), Set.of());
+   var inputs = new NationalPolicy.Inputs(roster, null, /* reachesRegion= */ true, regions, 0, 0, new PolicyClock(0));
+
+   assertThat(AssignmentPolicy.decideMoves(ended, inputs, groups)).isEmpty();
+ }
+
+ @Test
   void reportOfAFormerAssigneeDoesNotCount() {
     issueSpec();
     runSeconds(7, 1, 2, 3);
