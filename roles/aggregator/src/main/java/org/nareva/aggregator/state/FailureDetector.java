@@ -46,15 +46,8 @@ public final class FailureDetector {
    */
   private static final Duration RETRANSMISSION_MARGIN = Duration.ofSeconds(2);
 
-  /** A smaller common delay is no sign of overload. */
-  private static final long MIN_OVERLOAD_DELAY_NANOS = Duration.ofMillis(100).toNanos();
-
-  private static final int OVERLOAD_DELAY_FACTOR = 8;
-
-  /** Keeps the eighth newest heartbeat, on which a grant relies, under 250 ms old on average. */
-  private static final Duration MAX_INTERVAL_PER_CHILD = Duration.ofMillis(25);
-
-  private static final Duration MAX_OVERLOAD_INTERVAL = Duration.ofSeconds(3);
+  /** A site whose heartbeat is later than this may be the one that the seal waits for. */
+  private static final Duration MAX_AWAITED_DELAY = Duration.ofMillis(1500);
 
   private static final int ROUND_AGE_DIVISOR = 10;
 
@@ -223,8 +216,8 @@ public final class FailureDetector {
   }
 
   /**
-   * Returns the interval that sheds heartbeats while a quarter of them are late. A site's timeout
-   * grows with the interval that it announces.
+   * Returns the lower bound on the sites' heartbeat interval. A site's timeout grows with the
+   * interval that it announces.
    */
   public Duration getMinHeartbeatInterval() {
     return minHeartbeatInterval;
@@ -292,19 +285,9 @@ public final class FailureDetector {
     }
     boolean isDerived = schedule.siteTimeout() == null;
     boolean isStartingUp = isDerived && round.getNumber() <= 1 && round.getSpec().isEmpty();
-    long commonDelayNanos = computeCommonDelayNanos(states);
-    long commonMarginNanos = computeMarginNanos(commonDelayNanos, MAX_COMMON_MARGIN_NANOS);
-    if (tier == Tier.REGIONAL) {
-      long limitNanos =
-          Math.min(
-              MAX_INTERVAL_PER_CHILD.toNanos() * states.size(), MAX_OVERLOAD_INTERVAL.toNanos());
-      minHeartbeatInterval =
-          Duration.ofNanos(
-              Math.clamp(
-                  OVERLOAD_DELAY_FACTOR * (commonDelayNanos - MIN_OVERLOAD_DELAY_NANOS),
-                  0,
-                  limitNanos));
-    }
+    minHeartbeatInterval = computeMinHeartbeatInterval(states, round, clock.getNowNanos());
+    long commonMarginNanos =
+        computeMarginNanos(computeCommonDelayNanos(states), MAX_COMMON_MARGIN_NANOS);
     Set<String> silentIds = new HashSet<>();
     Set<String> absentIds = new HashSet<>();
     for (int index = 0; index < states.size(); index++) {
@@ -329,6 +312,23 @@ public final class FailureDetector {
       }
     }
     return new Liveness(getReports(clock.getNowNanos()), silentIds, absentIds);
+  }
+
+  private Duration computeMinHeartbeatInterval(
+      List<ChildState> states, Round round, long nowNanos) {
+    if (tier == Tier.NATIONAL || schedule.siteTimeout() != null) {
+      return Duration.ZERO;
+    }
+    if (!Rounds.isInProgress(round) || Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED)) {
+      return HeartbeatPacing.computeIdleInterval(states.size());
+    }
+    long awaitedCount =
+        states.stream()
+            .filter(child -> child.isSubscribed && child.report.getFinishedRound() < roundNumber)
+            .filter(child -> nowNanos - child.silentSinceNanos < MAX_AWAITED_DELAY.toNanos())
+            .count();
+    return HeartbeatPacing.computeRoundInterval(
+        awaitedCount, nowNanos - roundStartNanos + inheritedAgeNanos);
   }
 
   /** A site of a region that has just moved here has yet to find this group. */
