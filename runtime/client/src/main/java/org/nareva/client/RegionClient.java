@@ -77,7 +77,9 @@ public final class RegionClient implements Upstream {
                   @Override
                   public void handleView(RoundView view) throws InterruptedException {
                     search.recordView(view);
-                    if (!group.isObsolete()) { followAssignment(view.getRound(), view.getAssignment()); }
+                    if (!group.isObsolete()) {
+                      followAssignment(view.getRound(), view.getAssignment());
+                    }
                     if (view.getRound() == 0 || isAssignee(group, view.getAssignment())) {
                       subscriber.handleView(view);
                     }

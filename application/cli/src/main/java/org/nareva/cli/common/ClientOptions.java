@@ -35,7 +35,7 @@ final class ClientOptions {
   private static final int MAX_STATUS_SIZE = 32 << 20;
 
   /** A site tries the next host after this fraction of the command's timeout. */
- private static final int HOST_TIMEOUT_DIVISOR = 5;
+  private static final int HOST_TIMEOUT_DIVISOR = 5;
 
   @Parameters(
       index = "0",
@@ -110,14 +110,18 @@ final class ClientOptions {
   }
 
   /** A site calls its region, and any other node the national group. */
- public static GroupClient openClient(NodeConfig config) {
-   boolean isSite = config.getSelf().role() == Role.SITE;
-   return new GroupClient(config, isSite ? config.getSelf().group() : Roster.NATIONAL_GROUP, List.of());
- }
+  public static GroupClient openClient(NodeConfig config) {
+    boolean isSite = config.getSelf().role() == Role.SITE;
+    return new GroupClient(
+        config, isSite ? config.getSelf().group() : Roster.NATIONAL_GROUP, List.of());
+  }
 
- /** As {@link #openClient}, but a site uses the first host that can confirm the latest version. */
- public static GroupClient openReader(NodeConfig config, Duration timeout) throws InterruptedException {
- if (config.getSelf().role() != Role.SITE) { return openClient(config); }
+  /** As {@link #openClient}, but a site uses the first host that can confirm the latest version. */
+  public static GroupClient openReader(NodeConfig config, Duration timeout)
+      throws InterruptedException {
+    if (config.getSelf().role() != Role.SITE) {
+      return openClient(config);
+    }
     List<String> hostIds = config.getRoster().getHostIds(config.getSelf().group());
     for (String groupId : hostIds.size() > 1 ? hostIds : List.<String>of()) {
       var client = new GroupClient(config, groupId, List.of());
@@ -129,6 +133,6 @@ final class ClientOptions {
       }
     }
     // Without the national tier, the region still serves the versions that it has.
- return openClient(config);
+    return openClient(config);
   }
 }

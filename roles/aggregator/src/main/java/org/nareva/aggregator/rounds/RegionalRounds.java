@@ -182,8 +182,8 @@ public class RegionalRounds implements RoundRole {
     try {
       Round round = replica.getRound();
       if (round.getNumber() == number && !Rounds.getChild(round, childId).getAccepted()) {
- throw new RefusedException(Reason.ROUND_NOT_READY, "a move has voided the acceptance");
-}
+        throw new RefusedException(Reason.ROUND_NOT_READY, "a move has voided the acceptance");
+      }
       LocalReplica.awaitResult(
           receipts.forwardAcceptance(number, round.getAssignment().getNumber(), childId));
     } catch (RefusedException e) {

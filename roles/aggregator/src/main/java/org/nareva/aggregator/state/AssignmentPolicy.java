@@ -81,8 +81,8 @@ public final class AssignmentPolicy {
     List<Command> moves = new ArrayList<>();
     for (Child region : round.getChildrenList()) {
       // An ended round may list a region that the roster has removed since.
-if (AssignmentTransitions.isMovable(round, region) && inputs.roster().getRegionIds().contains(region.getId())
-          ) {
+      if (AssignmentTransitions.isMovable(round, region)
+          && inputs.roster().getRegionIds().contains(region.getId())) {
         policy
             .selectTarget(region)
             .ifPresent(groupId -> moves.add(policy.createMove(region, groupId)));
@@ -108,7 +108,9 @@ if (AssignmentTransitions.isMovable(round, region) && inputs.roster().getRegionI
         || (!assigneeId.equals(region.getId()) && mayReturn(region))) {
       return Optional.of(region.getId());
     }
-    return hostIds.stream().filter(_ -> !roster.getSites(region.getId()).isEmpty()).filter(id -> !id.equals(assigneeId) && mayReplace(groups.get(id), groups.get(assigneeId)))
+    return hostIds.stream()
+        .filter(_ -> !roster.getSites(region.getId()).isEmpty())
+        .filter(id -> !id.equals(assigneeId) && mayReplace(groups.get(id), groups.get(assigneeId)))
         .sorted(
             Comparator.comparingInt(
                 id ->

@@ -1,10 +1,5 @@
 package org.nareva.aggregator.state;
 
-import org.nareva.protocol.v1.Phase;
-import org.nareva.aggregator.v1.Child;
-import org.nareva.aggregator.v1.Round;
-
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -19,11 +14,14 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Round;
 import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RegionProgress;
 
@@ -121,15 +119,22 @@ class AssignmentPolicyTest {
   }
 
   @Test
- void regionThatTheRosterHasRemovedDoesNotMove() {
-   Round ended = Round.newBuilder().setNumber(2).setPhase(Phase.PHASE_ENDED).addChildren(Child.newBuilder().setId("removed")).build();
-   var regions = new Liveness(Map.of(), Set.of(), Set.of());
-   var inputs = new NationalPolicy.Inputs(roster, null, /* reachesRegion= */ true, regions, 0, 0, new PolicyClock(0));
+  void regionThatTheRosterHasRemovedDoesNotMove() {
+    Round ended =
+        Round.newBuilder()
+            .setNumber(2)
+            .setPhase(Phase.PHASE_ENDED)
+            .addChildren(Child.newBuilder().setId("removed"))
+            .build();
+    var regions = new Liveness(Map.of(), Set.of(), Set.of());
+    var inputs =
+        new NationalPolicy.Inputs(
+            roster, null, /* reachesRegion= */ true, regions, 0, 0, new PolicyClock(0));
 
-   assertThat(AssignmentPolicy.decideMoves(ended, inputs, groups)).isEmpty();
- }
+    assertThat(AssignmentPolicy.decideMoves(ended, inputs, groups)).isEmpty();
+  }
 
- @Test
+  @Test
   void reportOfAFormerAssigneeDoesNotCount() {
     issueSpec();
     runSeconds(7, 1, 2, 3);

@@ -1,8 +1,5 @@
 package org.nareva.aggregator.state;
 
-import org.nareva.protocol.v1.Assignment;
-
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nareva.aggregator.state.TestRoster.assertProposesRefusal;
 import static org.nareva.aggregator.state.TestRoster.getProposals;
@@ -22,6 +19,7 @@ import org.nareva.aggregator.v1.Open;
 import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Assignment;
 import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Phase;
@@ -49,25 +47,36 @@ class RegionalPolicyTest {
   }
 
   @Test
- void replacedGroupNeverEndsItsSealedRoundAsDelivered() {
-   region.openWithSpec(1, 8, 8);
-   IntStream.range(0, 8).forEach(index -> region.deliver(index, 1));
-   region.apply(Commands.createSeal(1).toBuilder());
+  void replacedGroupNeverEndsItsSealedRoundAsDelivered() {
+    region.openWithSpec(1, 8, 8);
+    IntStream.range(0, 8).forEach(index -> region.deliver(index, 1));
+    region.apply(Commands.createSeal(1).toBuilder());
 
-   TestRoster.assertProposesRefusal(decideActions(createView(Phase.PHASE_OPEN).setRound(2).setAssignment(Assignment.newBuilder().setNumber(2))), Reason.ROUND_CLOSED);
- }
+    TestRoster.assertProposesRefusal(
+        decideActions(
+            createView(Phase.PHASE_OPEN)
+                .setRound(2)
+                .setAssignment(Assignment.newBuilder().setNumber(2))),
+        Reason.ROUND_CLOSED);
+  }
 
- @Test
- void assigneeAwaitsARequiredSitePastTheDeadlineAndAsksForItsPayload() {
-   region.openWithSpec(1, 9, 8);
-   IntStream.range(0, 8).forEach(index -> region.deliver(index, 1));
-   RoundView.Builder view = createView(Phase.PHASE_DEADLINE_PASSED).setAssignment(Assignment.newBuilder().setNumber(2).setIsAfterSpec(true).addRequiredSiteIds("c8"));
-   TestRoster.getProposals(decideActions(view)).forEach(command -> region.apply(command.toBuilder()));
+  @Test
+  void assigneeAwaitsARequiredSitePastTheDeadlineAndAsksForItsPayload() {
+    region.openWithSpec(1, 9, 8);
+    IntStream.range(0, 8).forEach(index -> region.deliver(index, 1));
+    RoundView.Builder view =
+        createView(Phase.PHASE_DEADLINE_PASSED)
+            .setAssignment(
+                Assignment.newBuilder().setNumber(2).setIsAfterSpec(true).addRequiredSiteIds("c8"));
+    TestRoster.getProposals(decideActions(view))
+        .forEach(command -> region.apply(command.toBuilder()));
 
-   assertThat(decideActions(view)).contains(new Action.RequestHandover(1, "c8")).noneMatch(Action.Propose.class::isInstance);
- }
+    assertThat(decideActions(view))
+        .contains(new Action.RequestHandover(1, "c8"))
+        .noneMatch(Action.Propose.class::isInstance);
+  }
 
- @Test
+  @Test
   void laterNationalRoundReplacesAllOtherWork() {
     region.openWithSpec(1, 9, 8);
     RoundView.Builder view = createView(Phase.PHASE_OPEN).setRound(3).addBarredSites("barred");
