@@ -9,6 +9,7 @@ import java.nio.channels.Channels;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -17,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.group.LocalReplica;
@@ -24,6 +26,7 @@ import org.nareva.aggregator.group.Signal;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.FileRetention;
 import org.nareva.aggregator.state.FileRetention.Selection;
+import org.nareva.aggregator.state.RegionalRecords;
 import org.nareva.aggregator.state.StoredFiles;
 import org.nareva.aggregator.transfers.Downloads;
 import org.nareva.aggregator.v1.CopyCommand;
@@ -56,6 +59,7 @@ public final class VersionFileCopier {
   private static final long ROUND_BYTES_PER_SECOND = 256 << 10;
 
   private static final Duration OPENING_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration PREFETCH_DELAY = Duration.ofMillis(200);
   private static final Duration CHECK_IN_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
@@ -188,6 +192,7 @@ public final class VersionFileCopier {
         removeFiles(selection.removableFiles());
       }
       Set<BlobRef> storedFiles = Set.copyOf(copies.getFilesList());
+      prefetchModel(copies);
       for (List<BlobRef> files : selection.requiredFiles()) {
         if (!storedFiles.containsAll(files) && tryCopyVersion(files) && hasNewChain(copies)) {
           break;
@@ -200,6 +205,23 @@ public final class VersionFileCopier {
         var _ = tryCopyVersion(selection.newestModelFiles());
       }
       stateChanged.waitUntil(() -> hasNewChain(copies), IDLE_TIMEOUT);
+    }
+  }
+
+  /** Stores the next round's model, unless that round opens at once and fetches it itself. */
+  private void prefetchModel(CopyState copies) throws IOException, InterruptedException {
+    Optional<BlobRef> model =
+        RegionalRecords.findPrefetchedFile(copies)
+            .filter(file -> !copies.getFilesList().contains(file));
+    BooleanSupplier isNeeded =
+        () -> isInRound() && model.equals(Optional.of(nationalView.get().getModel()));
+    if (model.isPresent() && !replica.applied.stateChanged.waitUntil(isNeeded, PREFETCH_DELAY)) {
+      try {
+        copyFile(model.get(), /* isRequested= */ false);
+      } catch (RefusedException | UnavailableException e) {
+        // The round fetches it. The replay files must not wait for it.
+        replica.listener.accept(new AggregatorEvent.StepFailed("PrefetchModel", e));
+      }
     }
   }
 
