@@ -27,7 +27,8 @@ import org.nareva.tensors.SegmentPool;
  * The file that a site or a region uploads: the masked vector, packed at the width of its {@link
  * PayloadKind}, then a serialized {@link ShareBundle}.
  *
- * <p>Invalid content throws {@link RefusedException}; only a storage failure throws {@link IOException}.
+ * <p>Invalid content throws {@link RefusedException}; only a storage failure throws {@link
+ * IOException}.
  */
 public final class PayloadFormat {
   /** 128 KiB of values, and at most as much packed. */
@@ -36,8 +37,8 @@ public final class PayloadFormat {
   private PayloadFormat() {}
 
   /**
-   * Writes a payload from memory, which for {@code SITE} rounds the residues. Does not flush or close {@code
-   * output}.
+   * Writes a payload from memory, which for {@code SITE} rounds the residues. Does not flush or
+   * close {@code output}.
    */
   public static void write(
       OutputStream output, RoundSpec spec, PayloadKind kind, int[] residues, ShareBundle shares)

@@ -52,7 +52,8 @@ record Replica(String id, Channel channel, BooleanSupplier unresponsive, @Nullab
   CompletableFuture<ReplicaStatus> requestStatus(Duration timeout) {
     var result = new CompletableFuture<ReplicaStatus>();
     ClientCalls.asyncUnaryCall(
-        createCall(AggregatorGrpc.getGetStatusMethod(), CallOptions.DEFAULT.withDeadlineAfter(timeout)),
+        createCall(
+            AggregatorGrpc.getGetStatusMethod(), CallOptions.DEFAULT.withDeadlineAfter(timeout)),
         StatusRequest.getDefaultInstance(),
         new StreamObserver<ReplicaStatus>() {
           @Override
