@@ -36,6 +36,8 @@ import picocli.CommandLine.Spec;
         "Have the key holders certify a signed roster, and give it to the national group.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class PublishRosterCommand implements Callable<Integer> {
+  private static final int MAX_ANNOUNCEMENT_COUNT = 3;
+
   @Spec CommandSpec spec;
   @Mixin ClientOptions options;
 
@@ -60,12 +62,7 @@ final class PublishRosterCommand implements Callable<Integer> {
         publisher.storeAtGroup(groupId);
       }
       if (!roster.isEmergency()) {
-        // The roster can become active at any moment, and renew this operator's or the leader's
-        // keys.
-        NodeConfig refreshed = options.loadOperatorConfig();
-        try (var _ = RosterWatcher.start(refreshed)) {
-          sendToLeader(refreshed, certified.toMessage().toByteString());
-        }
+        announceRoster(certified);
       }
     } catch (RefusedException | UnavailableException e) {
       throw new IllegalStateException(
@@ -114,6 +111,21 @@ final class PublishRosterCommand implements Callable<Integer> {
       throw e.getReason() == Reason.MALFORMED
           ? new ConfigException(file + ": " + e.getRefusal().getDetail(), e)
           : e;
+    }
+  }
+
+  /** The roster can become active at any moment, and renew this operator's or the leader's keys. */
+  private void announceRoster(CertifiedRoster certified) throws IOException, InterruptedException {
+    for (int attempt = 1; ; attempt++) {
+      NodeConfig config = options.loadOperatorConfig();
+      try (var _ = RosterWatcher.start(config)) {
+        sendToLeader(config, certified.toMessage().toByteString());
+        return;
+      } catch (RefusedException e) {
+        if (e.getReason() != Reason.UNAUTHORIZED || attempt == MAX_ANNOUNCEMENT_COUNT) {
+          throw e;
+        }
+      }
     }
   }
 

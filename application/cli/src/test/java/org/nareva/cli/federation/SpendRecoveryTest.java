@@ -60,6 +60,7 @@ class SpendRecoveryTest {
 
   @TempDir Path directory;
   private InProcessFederation federation;
+  private int emptyRoundCount;
   private Path rosterFile;
 
   /** The sites of region 0. */
@@ -164,7 +165,7 @@ class SpendRecoveryTest {
 
     // Every forgotten round had a release, so the upper bound is also the true spend.
     for (String id : siteIds) {
-      assertExactSpend(id);
+      assertAssumedSpend(id);
     }
     assertExactSpend(otherIds.getFirst());
     Path node = getNode(siteIds.getFirst());
@@ -291,7 +292,7 @@ class SpendRecoveryTest {
     }
 
     for (String id : movedIds) {
-      assertExactSpend(id);
+      assertAssumedSpend(id);
     }
   }
 
@@ -328,7 +329,7 @@ class SpendRecoveryTest {
     resolveDoubts(siteIds, "--accept-max-spend");
 
     for (String id : siteIds) {
-      assertExactSpend(id);
+      assertAssumedSpend(id);
     }
   }
 
@@ -365,7 +366,7 @@ class SpendRecoveryTest {
     resolveDoubts(List.of(returningId), "--accept-max-spend");
     trainAndPause(List.of(returningId));
 
-    assertExactSpend(returningId);
+    assertAssumedSpend(returningId);
   }
 
   private void assertStatusShowsMaxSpend(String id) throws Exception {
@@ -455,23 +456,42 @@ class SpendRecoveryTest {
     federation.control(ControlRequest.newBuilder().setSetPaused(true));
     try (var client =
         new GroupClient(federation.directory.loadOperator(), Roster.NATIONAL_GROUP, List.of())) {
-      waitUntil(
-          () ->
-              client.getStatuses(TIMEOUT).values().stream()
-                  .flatMap(Optional::stream)
-                  .anyMatch(status -> status.getView().getPhase() == Phase.PHASE_ENDED));
+      long endedRound =
+          waitUntil(
+                  () ->
+                      client.getStatuses(TIMEOUT).values().stream()
+                          .flatMap(Optional::stream)
+                          .filter(status -> status.getView().getPhase() == Phase.PHASE_ENDED)
+                          .findAny(),
+                  Optional::isPresent)
+              .orElseThrow()
+              .getView()
+              .getRound();
+      emptyRoundCount += federation.releases.containsKey(endedRound) ? 0 : 1;
     }
   }
 
-  /** A release costs the allowance, less a rounding of under 1%. */
+  /** An assumed spend also covers each round that a pause ended before any release. */
+  private void assertAssumedSpend(String id) throws IOException {
+    assertSpend(id, countReleases(id) + emptyRoundCount);
+  }
+
   private void assertExactSpend(String id) throws IOException {
-    long drawnCount =
-        federation.releases.values().stream().filter(round -> round.containsKey(id)).count();
-    long upperBound = drawnCount * federation.roster.getSettings().budget().getAllowance();
+    assertSpend(id, countReleases(id));
+  }
+
+  private long countReleases(String id) {
+    return federation.releases.values().stream().filter(round -> round.containsKey(id)).count();
+  }
+
+  /** A release costs the allowance, less a rounding of under 1%. */
+  private void assertSpend(String id, long maxChargedCount) throws IOException {
+    long allowance = federation.roster.getSettings().budget().getAllowance();
+    long drawnCost = countReleases(id) * allowance;
     assertThat(readLedger(id).totalSpent())
         .as(id)
         .isPositive()
-        .isBetween(upperBound - upperBound / 100, upperBound);
+        .isBetween(drawnCost - drawnCost / 100, maxChargedCount * allowance);
   }
 
   /** Publishes a roster with this budget, and makes it the configured one. */
