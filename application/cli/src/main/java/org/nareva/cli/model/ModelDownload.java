@@ -1,26 +1,22 @@
 package org.nareva.cli.model;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.WritableByteChannel;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.security.DigestOutputStream;
-import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.nareva.cli.common.ClientOptions;
+import org.nareva.cli.common.ProgressBar;
+import org.nareva.client.Blobs;
+import org.nareva.client.DownloadTarget;
 import org.nareva.client.GroupClient;
 import org.nareva.client.RosterExchange;
 import org.nareva.client.UnavailableException;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
 import org.nareva.documents.Versions;
-import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.DurableFiles;
@@ -75,16 +71,14 @@ public final class ModelDownload {
   private static Version downloadWeights(
       NodeConfig config, OptionalLong number, Path path, Duration timeout)
       throws IOException, InterruptedException {
-    try (GroupClient client = ClientOptions.openClient(config)) {
+    try (GroupClient client = ClientOptions.openReader(config, timeout)) {
       Version version = fetchVersion(client, number, timeout);
       Path target = DurableFiles.resolveTarget(path).toAbsolutePath();
       Path temporary =
           Files.createTempFile(target.resolveSibling(""), ".", DurableFiles.TEMPORARY_SUFFIX);
       temporary.toFile().deleteOnExit(); // A signal skips the finally block.
       try {
-        try (OutputStream output = Files.newOutputStream(temporary, StandardOpenOption.WRITE)) {
-          copyBlob(client, version.getWeights(), output, timeout);
-        }
+        downloadBlob(client, version.getWeights(), temporary, timeout);
         OutputFiles.replace(temporary, target);
       } finally {
         Files.deleteIfExists(temporary);
@@ -102,18 +96,17 @@ public final class ModelDownload {
         : version;
   }
 
-  private static void copyBlob(
-      GroupClient client, BlobRef blob, OutputStream output, Duration timeout) throws IOException {
-    MessageDigest digest = Hashes.createDigest();
-    WritableByteChannel channel = Channels.newChannel(new DigestOutputStream(output, digest));
-    try {
-      client.download(blob, 0, channel::write, timeout);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("download interrupted");
-    }
-    if (!ByteString.copyFrom(digest.digest()).equals(blob.getHash())) {
-      throw new IOException("the downloaded weights do not have the version's hash");
+  private static void downloadBlob(GroupClient client, BlobRef blob, Path file, Duration timeout)
+      throws IOException, InterruptedException {
+    var errorOutput = new PrintWriter(System.err, false, StandardCharsets.UTF_8);
+    try (var progress = ProgressBar.create(errorOutput);
+        var target =
+            new DownloadTarget(
+                file, size -> progress.reportProgress("Downloading", size, blob.getSize()))) {
+      client.download(blob, 0, target, timeout);
+      if (!target.finish().equals(Blobs.toId(blob))) {
+        throw new IOException("the downloaded weights do not have the version's hash");
+      }
     }
   }
 }

@@ -6,6 +6,8 @@ import java.util.Optional;
 import org.nareva.aggregator.v1.CopyState;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.RecordSignatures;
+import org.nareva.documents.Versions;
+import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.SignedVersion;
 
 /** The versions that a region can serve without the national tier. */
@@ -28,6 +30,25 @@ public final class RegionalRecords {
         .filter(entry -> entry.getNumber() == number && number < records.size())
         .findFirst()
         .map(entry -> entry.getVersion().toBuilder().setRecord(records.get((int) number)).build());
+  }
+
+  /** Returns the next round's model, if it is large enough to be fetched ahead of that round. */
+  public static Optional<BlobRef> findPrefetchedFile(CopyState copies) {
+    return copies.getServedCount() == 0
+        ? Optional.empty()
+        : Optional.of(Rounds.parseVersion(copies.getRecords((int) copies.getServedCount() - 1)))
+            .filter(version -> !version.hasTrainingCopy())
+            .map(Versions::getTrainingModel);
+  }
+
+  /** Returns the version that sites can fetch from this region before the next round. */
+  public static Optional<SignedVersion> findAnnouncement(GroupState state) {
+    CopyState copies = state.getCopies();
+    return Rounds.isInProgress(state.getRound())
+        ? Optional.empty()
+        : findPrefetchedFile(copies)
+            .filter(copies.getFilesList().reversed()::contains)
+            .flatMap(_ -> findSignedVersion(state, copies.getServedCount() - 1));
   }
 
   /** Returns the last record with its signatures, or the default instance if there is none. */
