@@ -59,8 +59,10 @@ public final class SegmentPool {
   }
 
   public static void forEach(List<Segment> segments, Task task) throws IOException {
-    mapInOrder(
+    runInOrder(
         segments,
+        MAX_PENDING_COUNT,
+        SlowStart.forTask(task),
         segment -> {
           task.run(segment);
           return segment;
@@ -87,6 +89,12 @@ public final class SegmentPool {
   public static <T> void mapInOrder(
       List<Segment> segments, int maxPendingCount, Producer<T> producer, Consumer<T> consumer)
       throws IOException {
+    runInOrder(segments, maxPendingCount, SlowStart.forTask(producer), producer, consumer);
+  }
+
+  private static <T> void runInOrder(
+      List<Segment> segments, int maxPendingCount, SlowStart slowStart, Producer<T> producer, Consumer<T> consumer)
+      throws IOException {
     if (segments.size() == 1 || isPoolThread()) {
       for (Segment segment : segments) {
         checkInterrupt();
@@ -101,7 +109,7 @@ public final class SegmentPool {
     try {
       for (Segment segment : segments) {
         while (pending.size() < maxPendingCount && unsubmitted.hasNext()) {
-          pending.add(submitTask(unsubmitted.next(), producer, hasEnded));
+          pending.add(submitTask(unsubmitted.next(), slowStart, producer, hasEnded));
         }
         checkInterrupt();
         T result = awaitResult(pending.element());
@@ -117,7 +125,7 @@ public final class SegmentPool {
 
   /** Starts one task without waiting for it, as for a segment that has just arrived. */
   public static <T> CompletableFuture<T> submit(Segment segment, Producer<T> producer) {
-    return submitTask(segment, producer, new AtomicBoolean());
+    return submitTask(segment, SlowStart.forTask(producer), producer, new AtomicBoolean());
   }
 
   static boolean isPoolThread() {
@@ -125,7 +133,7 @@ public final class SegmentPool {
   }
 
   private static <T> CompletableFuture<T> submitTask(
-      Segment segment, Producer<T> producer, AtomicBoolean hasEnded) {
+      Segment segment, SlowStart slowStart, Producer<T> producer, AtomicBoolean hasEnded) {
     var future = new CompletableFuture<T>();
     EXECUTOR.execute(
         () -> {
@@ -134,7 +142,7 @@ public final class SegmentPool {
             if (hasEnded.get()) {
               future.cancel(false);
             } else {
-              future.complete(producer.produce(segment));
+              future.complete(slowStart.runTask(producer, segment));
             }
           } catch (IOException | RuntimeException | Error failure) {
             future.completeExceptionally(failure);

@@ -38,6 +38,20 @@ class SegmentPoolTest {
   }
 
   @Test
+  void firstSegmentsOfANewTaskRunOneAtATime() throws IOException {
+    var runningCount = new AtomicInteger();
+    List<Integer> counts =
+        SegmentPool.map(
+            SEGMENTS.subList(0, 4),
+            _ -> {
+              runningCount.incrementAndGet();
+              LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+              return runningCount.getAndDecrement();
+            });
+    assertThat(counts).containsOnly(1);
+  }
+
+  @Test
   void nestedCallsDoNotDeadlock() throws IOException {
     assertThat(SegmentPool.map(SEGMENTS, _ -> SegmentPool.map(SEGMENTS, Segment::end).getLast()))
         .containsOnly(1_000_000_000);

@@ -31,6 +31,10 @@ import org.nareva.tensors.ScratchInts;
 public final class WarmUp {
   private static final int MAX_VALUE_COUNT = 4 * Segment.LENGTH;
 
+  private interface Loops {
+    void run(RoundSpec spec) throws Exception;
+  }
+
   private final LocalReplica replica;
   private final AtomicBoolean started = new AtomicBoolean();
 
@@ -40,25 +44,32 @@ public final class WarmUp {
 
   /** Returns at once. Only the first call in a round that has a spec has an effect. */
   public void startOnce() {
-    startOnce(null);
+    startThread(WarmUp::runSummation);
   }
 
-  /** Also runs a server step, which overwrites the result of {@code optimizerState}. */
+  /** Also unmasks, and runs a server step, which overwrites any result of {@code optimizerState}. */
   public void startOnce(@Nullable Callable<FloatTensors> optimizerState) {
+    startThread(
+        spec -> {
+          runSummation(spec);
+          runUnmasking(spec);
+          if (optimizerState != null) {
+            runServerStep(spec, optimizerState.call());
+          }
+        });
+  }
+
+  private void startThread(Loops loops) {
     GroupState state = replica.getState();
     if (!state.getRound().getSpec().isEmpty() && started.compareAndSet(false, true)) {
       // A virtual thread is not preempted, and would hold one of few carriers.
-      Thread.ofPlatform().daemon().name("warm-up").start(() -> runLoops(state, optimizerState));
+      Thread.ofPlatform().daemon().name("warm-up").start(() -> runLoops(state, loops));
     }
   }
 
-  private void runLoops(GroupState state, @Nullable Callable<FloatTensors> optimizerState) {
+  private void runLoops(GroupState state, Loops loops) {
     try {
-      RoundSpec spec = replica.getSpec(state.getRound().getSpec());
-      runSummation(spec);
-      if (optimizerState != null) {
-        runPublication(spec, optimizerState.call());
-      }
+      loops.run(replica.getSpec(state.getRound().getSpec()));
     } catch (Exception _) {
       // The round's own steps fail with the same cause, and report it.
     }
@@ -79,7 +90,7 @@ public final class WarmUp {
     }
   }
 
-  private void runPublication(RoundSpec spec, FloatTensors previousState) throws IOException {
+  private void runUnmasking(RoundSpec spec) throws IOException {
     int length = Math.min(MAX_VALUE_COUNT, spec.getPaddedLength());
     try (var values = new ScratchInts(VersionDeriver.getScratchDirectory(replica), length)) {
       int[] residues = sampleResidues(spec, Segment.CHUNK_LENGTH);
@@ -90,6 +101,9 @@ public final class WarmUp {
       PackedAggregate.write(OutputStream.nullOutputStream(), spec, values);
       Safetensors.writeInts(OutputStream.nullOutputStream(), "aggregate", values);
     }
+  }
+
+  private void runServerStep(RoundSpec spec, FloatTensors previousState) throws IOException {
     int siteCount = spec.getCalibration().floor();
     int[] total = new int[spec.getPaddedLength()]; // The weights stay sparse, with a training copy.
     var step =

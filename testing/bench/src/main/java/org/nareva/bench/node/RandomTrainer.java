@@ -1,5 +1,6 @@
 package org.nareva.bench.node;
 
+import java.util.SplittableRandom;
 import org.nareva.bench.workload.SiteIndex;
 import org.nareva.bench.workload.SitePlan;
 import org.nareva.model.Trainer;
@@ -11,6 +12,7 @@ import org.nareva.tensors.FloatTensors;
 /** Returns a new dense update, uniform in [-1, 1], for each site and round. */
 public record RandomTrainer(SitePlan plan, SiteIndex site) implements Trainer {
   private static final int BLOCK_LENGTH = 4096;
+  private static final int[] WORDS = new SplittableRandom(0).ints(BLOCK_LENGTH).toArray();
 
   @Override
   public float[] computeUpdate(float[] model, long round) {
@@ -34,14 +36,14 @@ public record RandomTrainer(SitePlan plan, SiteIndex site) implements Trainer {
 
         @Override
         public void read(int start, float[] target, int offset, int count) {
-          fillValues(target, offset, offset + count, key + start - offset);
+          fillValues(start, target, offset, count, key);
         }
       };
     };
   }
 
   private float[] fillUpdate(float[] update, long round) {
-    fillValues(update, 0, update.length, createKey(round));
+    fillValues(0, update, 0, update.length, createKey(round));
     return update;
   }
 
@@ -49,17 +51,21 @@ public record RandomTrainer(SitePlan plan, SiteIndex site) implements Trainer {
     return plan.createRandom("update", site.region(), site.site(), round).nextInt();
   }
 
-  private static void fillValues(float[] update, int start, int end, int key) {
-    for (int first = start; first < end; first += BLOCK_LENGTH) {
-      fillRange(update, first, Math.min(first + BLOCK_LENGTH, end), key);
+  private static void fillValues(int start, float[] target, int offset, int count, int key) {
+    for (int index = 0; index < count; ) {
+      int first = (start + index) % BLOCK_LENGTH;
+      int length = Math.min(BLOCK_LENGTH - first, count - index);
+      long blockSeed = ((long) key << Integer.SIZE) + (start + index) / BLOCK_LENGTH;
+      int factor = new SplittableRandom(blockSeed).nextInt() | 1;
+      fillRange(target, offset + index, first, length, factor);
+      index += length;
     }
   }
 
-  /** A hash of the index has no dependency between iterations, so the loop is vectorized. */
-  private static void fillRange(float[] update, int start, int end, int key) {
-    for (int index = start; index < end; index++) {
-      int bits = (index + key) * 0x9E3779B1;
-      update[index] = (float) ((bits ^ (bits >>> 15)) * 0x85EBCA6B) * 0x1p-31f;
+  /** Each block multiplies one table by its own odd factor, which C2 vectorizes. */
+  private static void fillRange(float[] target, int offset, int first, int count, int factor) {
+    for (int index = 0; index < count; index++) {
+      target[offset + index] = (float) (WORDS[first + index] * factor) * 0x1p-31f;
     }
   }
 }
