@@ -93,7 +93,11 @@ public final class SegmentPool {
   }
 
   private static <T> void runInOrder(
-      List<Segment> segments, int maxPendingCount, SlowStart slowStart, Producer<T> producer, Consumer<T> consumer)
+      List<Segment> segments,
+      int maxPendingCount,
+      SlowStart slowStart,
+      Producer<T> producer,
+      Consumer<T> consumer)
       throws IOException {
     if (segments.size() == 1 || isPoolThread()) {
       for (Segment segment : segments) {

@@ -1,8 +1,8 @@
 package org.nareva.tensors;
 
-import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import org.nareva.masking.Segment;

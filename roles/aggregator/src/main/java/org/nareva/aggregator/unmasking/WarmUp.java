@@ -47,7 +47,9 @@ public final class WarmUp {
     startThread(WarmUp::runSummation);
   }
 
-  /** Also unmasks, and runs a server step, which overwrites any result of {@code optimizerState}. */
+  /**
+   * Also unmasks, and runs a server step, which overwrites any result of {@code optimizerState}.
+   */
   public void startOnce(@Nullable Callable<FloatTensors> optimizerState) {
     startThread(
         spec -> {
