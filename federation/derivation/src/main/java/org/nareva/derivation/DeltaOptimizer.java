@@ -6,7 +6,6 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -127,9 +126,6 @@ public final class DeltaOptimizer {
 
   private Version.Builder writeFiles(DeltaHeader header, ModelPaths next, Path deltaFile)
       throws IOException {
-    for (Path file : List.of(next.weights(), next.optimizerState(), deltaFile)) {
-      Files.deleteIfExists(file);
-    }
     try (var weights = new HashedFile(next.weights());
         var state = new HashedFile(next.optimizerState());
         var delta = new HashedFile(deltaFile)) {
