@@ -1,5 +1,7 @@
 package org.nareva.monitoring;
 
+import org.nareva.client.status.RoundWait;
+import org.nareva.protocol.v1.RoundTiming;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import java.io.File;
@@ -81,7 +83,8 @@ final class AggregatorMetrics implements Consumer<AggregatorEvent> {
       case AggregatorEvent.VersionSaved e -> recordCompletion(e.round());
       case AggregatorEvent.SharesUnopenable e -> unopenableShares.increment(e.siteIds().size());
       case AggregatorEvent.StepFailed _ -> failedSteps.increment();
-      default -> {}
+      case AggregatorEvent.RoundTimed e -> recordTiming(e.timing());
+default -> {}
     }
   }
 
@@ -94,7 +97,13 @@ final class AggregatorMetrics implements Consumer<AggregatorEvent> {
         .getFailureCount();
   }
 
-  /** A round that another leader opened is counted but not timed. */
+  private void recordTiming(RoundTiming timing) {
+RoundWait.computeDurations(timing, meters.config().getSelf().role() == Role.NATIONAL)
+.forEach((step, millis) -> meters.getTimer("round.step", "step", step.getLabel()).record(millis, TimeUnit.MILLISECONDS));
+if (!timing.getAwaitedChildId().isEmpty()) { meters.getCounter("round.waits", "child", timing.getAwaitedChildId()).increment(); }
+}
+
+/** A round that another leader opened is counted but not timed. */
   private void recordCompletion(long round) {
     completedRounds.increment();
     Opening last = opening;

@@ -1,5 +1,6 @@
 package org.nareva.aggregator;
 
+import org.nareva.protocol.v1.RoundTiming;
 import java.util.Set;
 import org.nareva.aggregator.health.LeaderStep;
 import org.nareva.protocol.v1.Refusal;
@@ -46,7 +47,10 @@ public sealed interface AggregatorEvent {
 
   record VersionSaved(long round, long version, int siteCount) implements AggregatorEvent {}
 
-  /** This group refused the round. */
+  /** This group's part of the round has ended. */
+record RoundTimed(long round, RoundTiming timing) implements AggregatorEvent {}
+
+/** This group refused the round. */
   record RoundRefused(long round, Refusal refusal) implements AggregatorEvent {}
 
   record SiteBarred(long round, String siteId) implements AggregatorEvent {}

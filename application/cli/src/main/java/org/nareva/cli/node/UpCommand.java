@@ -161,7 +161,7 @@ final class UpCommand implements Callable<Integer> {
             "Round %d: %s%n",
             reportedRound,
             Output.toSingleLine(
-                FederationStatus.createRound(result, StatusDetails.getDefaultInstance())
+                FederationStatus.createRound(result, StatusDetails.getDefaultInstance(), null)
                     .describeOutcome()));
       }
     }

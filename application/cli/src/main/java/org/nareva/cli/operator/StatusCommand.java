@@ -180,14 +180,14 @@ final class StatusCommand implements Callable<Integer> {
 
   private static List<List<String>> createRoundTable(FederationStatus status) {
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("ROUND", "ENDED", "RESULT"));
+    rows.add(List.of("ROUND", "ENDED", "LONGEST STEP", "RESULT"));
     List<Round> rounds = status.getNationalGroup().recentRounds();
     for (Round round :
         rounds.subList(Math.max(0, rounds.size() - NATIONAL_ROUND_COUNT), rounds.size())) {
-      rows.add(createRow(round.round(), round.endedAt(), round.describeOutcome()));
+      rows.add(createRow(round.round(), round.endedAt(), round.waitedFor(), round.describeOutcome()));
       round
           .refusedChildren()
-          .forEach((id, cause) -> rows.add(createRow("", "", "left out " + id + ": " + cause)));
+          .forEach((id, cause) -> rows.add(createRow("", "", "", "left out " + id + ": " + cause)));
     }
     return rows;
   }

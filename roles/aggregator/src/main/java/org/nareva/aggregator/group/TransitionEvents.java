@@ -81,7 +81,11 @@ final class TransitionEvents {
       }
       default -> {}
     }
-    after.getBarredSitesList().stream()
+    if (before.getRound().hasTiming() && Rounds.isInProgress(before.getRound()) && !Rounds.isInProgress(round)) {
+after.getRecentRoundsList().stream().filter(result -> result.getRound() == number && result.hasTiming())
+.forEach(result -> events.add(new AggregatorEvent.RoundTimed(number, result.getTiming())));
+}
+after.getBarredSitesList().stream()
         .skip(before.getBarredSitesCount())
         .forEach(siteId -> events.add(new AggregatorEvent.SiteBarred(number, siteId)));
     if (after.getUnservedPaidRounds() > before.getUnservedPaidRounds()) {

@@ -102,7 +102,7 @@ final class DetailsReport {
                   details
                       .putSiteContactsBuilderIfAbsent(id)
                       .setConnected(connectedIds.contains(id))
-                      .setReconnecting(contact.isReconnecting())
+                      .setSilent(contact.isOverdue()).setReconnecting(contact.isReconnecting())
                       .setAgeMillis(contact.age().toMillis())
                       .setSoftwareVersion(
                           SiteStatus.truncateVersion(contact.report().getSoftwareVersion()));

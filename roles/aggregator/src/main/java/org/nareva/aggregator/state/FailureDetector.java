@@ -49,7 +49,9 @@ public final class FailureDetector {
   /** A site whose heartbeat is later than this may be the one that the seal waits for. */
   private static final Duration MAX_AWAITED_DELAY = Duration.ofMillis(1500);
 
-  private static final int ROUND_AGE_DIVISOR = 10;
+  private static final Duration OVERDUE_DELAY = Duration.ofSeconds(3);
+
+private static final int ROUND_AGE_DIVISOR = 10;
 
   private static final long MAX_OWN_MARGIN_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MAX_COMMON_MARGIN_NANOS = Duration.ofSeconds(5).toNanos();
@@ -61,10 +63,13 @@ public final class FailureDetector {
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(1);
 
   /** What an operator sees of a child that this leader or its predecessor has heard. */
-  public record Contact(Duration age, ChildReport report) {
+  public record Contact(Duration age, ChildReport report, boolean hasDisconnected) {
+/** Returns whether the heartbeat that the child announced is overdue. */
+public boolean isOverdue() { return age.minusMillis(report.getIntervalMillis()).compareTo(OVERDUE_DELAY) > 0; }
+
     /** Returns whether the child was heard recently, but has sent this leader no report yet. */
     public boolean isReconnecting() {
-      return report.equals(ChildReport.getDefaultInstance()) && age.compareTo(ABSENCE_TIMEOUT) < 0;
+      return !hasDisconnected && report.equals(ChildReport.getDefaultInstance()) && age.compareTo(ABSENCE_TIMEOUT) < 0;
     }
   }
 
@@ -85,6 +90,9 @@ public final class FailureDetector {
 
     ChildReport report = ChildReport.getDefaultInstance();
     boolean isSubscribed;
+
+/** Whether its last subscription, to this leader or a predecessor, has ended. */
+boolean hasDisconnected;
 
     void restartSilence(long sinceNanos) {
       silentSinceNanos = sinceNanos;
@@ -176,12 +184,15 @@ public final class FailureDetector {
     child.restartSilence(nowNanos + Math.max(0, interval.minus(getInterval()).toNanos()));
     child.report = report;
     child.isSubscribed = true;
+child.hasDisconnected = false;
     return isNews;
   }
 
   /** Withdraws the child's report. Its timeout stays, since a short outage can close a stream. */
   public void recordDisconnection(String childId) {
-    getChild(childId).isSubscribed = false;
+    ChildState child = getChild(childId);
+child.isSubscribed = false;
+child.hasDisconnected = true;
   }
 
   /** Returns the latest report of each connected child. */
@@ -200,7 +211,7 @@ public final class FailureDetector {
     return Map.copyOf(
         Maps.transformValues(
             Maps.filterValues(children, child -> child.wasHeard),
-            child -> new Contact(Duration.ofNanos(nowNanos - child.heardAtNanos), child.report)));
+            child -> new Contact(Duration.ofNanos(nowNanos - child.heardAtNanos), child.report, child.hasDisconnected)));
   }
 
   /** Returns the time since the last message of each child that has sent one. */
@@ -233,8 +244,10 @@ public final class FailureDetector {
             .setChildrenHash(childIds.hashCode())
             .setRoundAgeMillis(
                 TimeUnit.NANOSECONDS.toMillis(nowNanos - roundStartNanos + inheritedAgeNanos));
-    for (String childId : childIds) {
-      ChildState child = getChild(childId);
+    // A leader that steps down ends every subscription itself.
+boolean hasSubscribers = children.values().stream().anyMatch(child -> child.isSubscribed);
+for (String childId : childIds) { ChildState child = getChild(childId);
+silences.addHasDisconnected(hasSubscribers && child.hasDisconnected);
       silences.addUnheardMillis(
           child.wasHeard
               ? Math.max(0, TimeUnit.NANOSECONDS.toMillis(endNanos - child.heardAtNanos))
@@ -259,6 +272,7 @@ public final class FailureDetector {
     for (int index = 0; index < childIds.size(); index++) {
       ChildState child = getChild(childIds.get(index));
       child.wasHeard = silences.getUnheardMillis(index) >= 0;
+child.hasDisconnected = index < silences.getHasDisconnectedCount() && silences.getHasDisconnected(index);
       child.silentSinceNanos =
           startNanos - TimeUnit.MILLISECONDS.toNanos(silences.getSilenceMillis(index));
       child.heardAtNanos =

@@ -58,7 +58,8 @@ public final class GroupTransitions {
     AssignmentTransitions.requireCurrent(tier, state.getRound(), command);
     GroupState next =
         RecoveryTransitions.updateControlRevision(state, applyKind(tier, state, command));
-    return tier == Tier.NATIONAL ? PaidRounds.updateCount(state, next, command) : next;
+    next = RoundTimings.update(state, next, command);
+return tier == Tier.NATIONAL ? PaidRounds.updateCount(state, next, command) : next;
   }
 
   private static GroupState applyKind(Tier tier, GroupState state, Command command) {

@@ -59,9 +59,7 @@ public final class Downloads {
             replica.tier == Tier.NATIONAL
                 ? MAX_ROUND_STREAMS_PER_REGIONAL_REPLICA
                 : MAX_ROUND_STREAMS_PER_MEMBER,
-            MAX_ROUND_STREAMS,
-            Stream::getIdleTime);
-  }
+            Math.max(MAX_ROUND_STREAMS, replica.tier == Tier.NATIONAL ? MAX_ROUND_STREAMS_PER_MEMBER * replica.getRoster().getRegionIds().size() : 0), Stream::getIdleTime); }
 
   /** Starts a download. {@code onProgress} runs after each chunk. */
   void start(

@@ -36,6 +36,8 @@ export class Table {
     document.getElementById(`${id}-more`).addEventListener("click", () => {
       this.#rowLimit *= 8;
       this.renderRows(this.#items);
+      // A hidden button would drop the focus.
+      if (document.getElementById(`${id}-more`).hidden) Object.assign(document.getElementById(`${id}-count`), { tabIndex: -1 }).focus({ preventScroll: true });
     });
   }
 

@@ -10,7 +10,7 @@ const MAX_AGE_MS = 8000;
 const MAX_RESPONSE_MS = 3000;
 const UP_STATES = ["leader", "follower", "idle", "key issued", "approved", "unmasked"];
 const GOOD_STATES = [...UP_STATES, "online", "checking in", "collecting", "sending", "delivered"];
-const WARNING_STATES = ["left out", "unknown", "starting", "reconnecting", "budget spent"];
+const WARNING_STATES = ["left out", "unknown", "starting", "reconnecting", "silent", "budget spent"];
 const TIME_UNITS = [["day", 86400], ["hour", 3600], ["minute", 60], ["second", 1]];
 const RELATIVE_TIME = new Intl.RelativeTimeFormat("en", { numeric: "auto" });
 const ABSOLUTE_TIME = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
@@ -67,7 +67,7 @@ const siteTable = new Table("sites", 10, (site) => [
   site.id,
   site.region,
   createBadge(site.state),
-  site.last_contact_at ? createTime(site.last_contact_at) : "none recorded",
+  site.last_contact_at ? createTime(site.last_contact_at) : "unknown",
   site.last_included_round
     ? [`${site.last_included_is_lower_bound ? "at least " : ""}round ${site.last_included_round}`, ...(site.last_included_at ? [", ", createTime(site.last_included_at)] : [])]
     : site.epsilon_spent === 0 ? "never" : "unknown",
@@ -75,6 +75,8 @@ const siteTable = new Table("sites", 10, (site) => [
   site.software_version ?? "unknown",
   site.last_refusal && `Round ${site.last_refused_round}: ${site.last_refusal.summary} (${site.last_refusal.detail})`,
 ]);
+
+const waitTable = new Table("waits", 5, ({ round, waited_for: wait }) => [`Round ${round}`, wait.step, `${wait.seconds.toFixed(1)} s`, wait.region, wait.site]);
 
 const refusalTable = new Table("refusals", 6, ({ round, subject, cause }) => [
   `Round ${round.round}`,
@@ -93,6 +95,8 @@ function renderHealth() {
 
 function renderSummary() {
   const { round, budget, timeline } = state;
+  const isLastRound = Boolean(timeline.training_ends_at) && timeline.training_ends_at === timeline.round_opened_at;
+  const isFinished = state.finished || (isLastRound && round.phase === "PHASE_ENDED" && !round.refused);
   setContent("federation", state.federation);
   setContent("source", `${formatCount(state.sites.length, "site")} in ${formatCount(state.regions.length, "region")} · from ${state.served_by}, `, createTime(state.collected_at_millis));
   setContent("round", round.number);
@@ -100,7 +104,7 @@ function renderSummary() {
     "round-note",
     [round.refused ? "Refused" : PHASE_NAMES[round.phase], round.floor && round.phase !== "PHASE_ENDED" ? `, needs ${formatCount(round.floor, "site")}` : ""],
     timeline.round_opened_at && ["Opened ", createTime(timeline.round_opened_at)],
-    timeline.next_round_at && (new Date(timeline.next_round_at) > getServerTime() ? ["Next round ", createTime(timeline.next_round_at)] : "Next round is due"),
+    timeline.next_round_at && !isFinished && (new Date(timeline.next_round_at) > getServerTime() ? ["Next round ", createTime(timeline.next_round_at)] : "Next round is due"),
   );
   const saved = state.history.findLast((entry) => entry.version > 0 && entry.version === state.latest_version);
   const score = state.auc.find((entry) => entry.version === state.latest_version);
@@ -126,9 +130,9 @@ function renderSummary() {
     timeline.budget_ends_at && `Ends ${formatDate(timeline.budget_ends_at)}`,
   );
   const end = timeline.training_ends_at;
-  const forecast = !end ? "Unknown" : end === timeline.round_opened_at ? "Last round" : createTime(end);
-  setContent("end", state.finished ? "Finished" : state.paused ? "Paused" : forecast);
-  setLines("end-note", end && formatDate(end), end && !state.finished && "if every site joins every round");
+  const forecast = !end ? "Unknown" : isLastRound ? "Last round" : createTime(end);
+  setContent("end", isFinished ? "Finished" : state.paused ? "Paused" : forecast);
+  setLines("end-note", end && formatDate(end), end && !isFinished && "if every site joins every round");
   setContent("national", ...state.national.map(createNodeBadge));
   setContent("holders", ...state.key_holders.map(createNodeBadge));
 }
@@ -142,9 +146,14 @@ function renderPlots() {
       label: `Round ${entry.round}${entry.version === 0 ? " (refused)" : ""}: ${entry[key]} ${unit}`,
     }));
   const scores = state.auc.map(({ version, auc }) => ({ x: version, y: auc, label: `Version ${version}: ${auc.toFixed(4)}` }));
-  setContent("time-plot", createPlot(listPoints("duration_s", "s"), { title: "Round time", xLabel: "round", yRange: [0], minStep: 0.1 }));
-  setContent("sites-plot", createPlot(listPoints("site_count", "sites"), { title: "Sites included", xLabel: "round", yRange: [0, state.sites.length], minStep: 1 }));
-  setContent("auc-plot", createPlot(scores, { title: "AUC", xLabel: "version", yRange: [], minStep: 0.01 }));
+  const renderPlot = (name, points, options) => {
+    setContent(`${name}-plot`, createPlot(points, options));
+    setLines(`${name}-values`, ...points.map((point) => point.label).toReversed());
+  };
+  renderPlot("time", listPoints("duration_s", "s"), { title: "Round time", xLabel: "round", yRange: [0], minStep: 0.1 });
+  renderPlot("sites", listPoints("site_count", "sites"), { title: "Sites included", xLabel: "round", yRange: [0, state.sites.length], minStep: 1 });
+  renderPlot("auc", scores, { title: "AUC", xLabel: "version", yRange: [], minStep: 0.01 });
+  document.querySelectorAll(".legend").forEach((legend) => (legend.hidden = state.history.every((entry) => entry.version > 0)));
   setContent("auc-note", state.validation_problem);
 }
 
@@ -160,6 +169,7 @@ function renderTables() {
   // Every version has digits, so only a term with a dot is compared with it.
   const matchesTerm = (site, term) => [site.id, site.region, site.state, term.includes(".") ? site.software_version : ""].join(" ").toLowerCase().includes(term);
   siteTable.renderRows(state.sites.filter((site) => terms.every((term) => matchesTerm(site, term))));
+  waitTable.renderRows(state.recent_rounds.filter((round) => round.waited_for).toReversed());
   setContent("refusals-title", `Refused rounds and regions in the last ${formatCount(state.recent_rounds.length, "round")}`);
   refusalTable.renderRows(
     state.recent_rounds.toReversed().flatMap((round) =>

@@ -1,5 +1,6 @@
 package org.nareva.client.status;
 
+import org.nareva.protocol.v1.RoundTiming;
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
@@ -92,7 +93,7 @@ public record FederationStatus(
       @Nullable FailedTrainers failedTrainers,
       @Nullable Cause refusal,
       Map<String, Cause> refusedChildren,
-      @Nullable Instant endedAt) {
+      @Nullable Instant endedAt, @Nullable RoundWait waitedFor) {
     public String describeOutcome() {
       if (refusal != null) {
         return "refused: " + refusal;
@@ -203,7 +204,16 @@ public record FederationStatus(
     return groups.getFirst();
   }
 
-  public static Round createRound(RoundResult result, StatusDetails details) {
+  /** Returns null unless the round's timing is known. */
+private static @Nullable RoundWait findWait(RoundResult national, NodeStatuses replies) {
+String regionId = national.getTiming().getAwaitedChildId();
+RoundTiming regional = Stream.of(regionId).filter(replies.roster().getRegionIds()::contains)
+ .flatMap(id -> replies.getAssigneeStatus(id).getRecentRoundsList().stream())
+ .filter(result -> result.getRound() == national.getRound()).map(RoundResult::getTiming).findAny().orElse(RoundTiming.getDefaultInstance());
+return national.hasTiming() ? RoundWait.create(national.getTiming(), regional) : null;
+}
+
+public static Round createRound(RoundResult result, StatusDetails details, @Nullable RoundWait wait) {
     Map<String, Cause> refusedChildren = new TreeMap<>();
     result
         .getRefusedChildrenMap()
@@ -219,7 +229,7 @@ public record FederationStatus(
             : null,
         result.hasRefusal() ? new Cause(result.getRefusal()) : null,
         refusedChildren,
-        Timeline.toInstant(details.getEndedAtMillisOrDefault(result.getRound(), 0)));
+        Timeline.toInstant(details.getEndedAtMillisOrDefault(result.getRound(), 0)), wait);
   }
 
   private static Group createGroup(String id, List<Member> members, NodeStatuses replies) {
@@ -241,7 +251,7 @@ public record FederationStatus(
                     id.equals(Roster.NATIONAL_GROUP)
                         ? result
                         : applyNationalResult(result, id, national))
-            .map(result -> createRound(result, newest.getDetails()))
+            .map(result -> createRound(result, newest.getDetails(), id.equals(Roster.NATIONAL_GROUP) ? findWait(result, replies) : null))
             .toList());
   }
 

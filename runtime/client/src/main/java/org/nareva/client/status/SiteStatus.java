@@ -19,7 +19,8 @@ import org.nareva.protocol.v1.SiteHistory;
 /**
  * One hospital, as its region and the national tier know it.
  *
- * @param lastContactAt its last message to the region's current leader, or else its last inclusion
+ * @param lastContactAt its last message to the region's current leader, or null if the region's
+ *     replicas have restarted since
  * @param lastIncludedIsLowerBound a version of a round after {@code lastIncludedRound} may list it
  * @param epsilonSpent the higher of the site's report and its headers, at the lowest of their
  *     deltas and the roster's; null if no national replica answered, or if only a possibly outdated
@@ -53,7 +54,9 @@ public record SiteStatus(
     /** It is connected, but its region's last round left it out. */
     LEFT_OUT,
     OFFLINE,
-    /** Its region has no leader that answers. */
+/** It is connected, but its heartbeat is overdue. */
+SILENT,
+/** Its region has no leader that answers. */
     UNKNOWN,
     /** Its region has a new leader, which it has yet to find. */
     RECONNECTING,
@@ -115,7 +118,7 @@ public record SiteStatus(
           !region.getLeader()
               ? State.UNKNOWN
               : contact.getReconnecting() ? State.RECONNECTING : State.OFFLINE;
-    } else if (refused.isPresent()
+    } else if (contact.getSilent()) { state = State.SILENT; } else if (refused.isPresent()
         && refused.get().equals(region.getRecentRoundsList().getLast())) {
       state = remainingCount == 0 ? State.BUDGET_SPENT : State.LEFT_OUT;
     } else {
@@ -128,8 +131,7 @@ public record SiteStatus(
         Timeline.toInstant(
             region.getDetails().containsSiteContacts(id)
                 ? now.toEpochMilli() - contact.getAgeMillis()
-                : history.getIncludedAtMillis()),
-        history.getIncludedRound() == 0 ? null : history.getIncludedRound(),
+                : 0), history.getIncludedRound() == 0 ? null : history.getIncludedRound(),
         Timeline.toInstant(history.getIncludedAtMillis()),
         history.getIncludedIsLowerBound() || !isNationalCurrent,
         national.hasDetails() && (isNationalCurrent || contact.hasBudget()) ? epsilon : null,
