@@ -1,7 +1,5 @@
 package org.nareva.monitoring;
 
-import org.nareva.client.status.RoundWait;
-import org.nareva.protocol.v1.RoundTiming;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import java.io.File;
@@ -9,12 +7,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.client.status.RoundWait;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
 import org.nareva.config.Schedule;
 import org.nareva.protocol.v1.FailureCount;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
+import org.nareva.protocol.v1.RoundTiming;
 
 /** A replica's metrics. Counters advance at the leader only; gauges describe every replica. */
 final class AggregatorMetrics implements Consumer<AggregatorEvent> {
@@ -84,7 +84,7 @@ final class AggregatorMetrics implements Consumer<AggregatorEvent> {
       case AggregatorEvent.SharesUnopenable e -> unopenableShares.increment(e.siteIds().size());
       case AggregatorEvent.StepFailed _ -> failedSteps.increment();
       case AggregatorEvent.RoundTimed e -> recordTiming(e.timing());
-default -> {}
+      default -> {}
     }
   }
 
@@ -98,12 +98,18 @@ default -> {}
   }
 
   private void recordTiming(RoundTiming timing) {
-RoundWait.computeDurations(timing, meters.config().getSelf().role() == Role.NATIONAL)
-.forEach((step, millis) -> meters.getTimer("round.step", "step", step.getLabel()).record(millis, TimeUnit.MILLISECONDS));
-if (!timing.getAwaitedChildId().isEmpty()) { meters.getCounter("round.waits", "child", timing.getAwaitedChildId()).increment(); }
-}
+    RoundWait.computeDurations(timing, meters.config().getSelf().role() == Role.NATIONAL)
+        .forEach(
+            (step, millis) ->
+                meters
+                    .getTimer("round.step", "step", step.getLabel())
+                    .record(millis, TimeUnit.MILLISECONDS));
+    if (!timing.getAwaitedChildId().isEmpty()) {
+      meters.getCounter("round.waits", "child", timing.getAwaitedChildId()).increment();
+    }
+  }
 
-/** A round that another leader opened is counted but not timed. */
+  /** A round that another leader opened is counted but not timed. */
   private void recordCompletion(long round) {
     completedRounds.increment();
     Opening last = opening;

@@ -21,7 +21,8 @@ record NodeMeters(MeterRegistry registry, NodeConfig config) {
     return registry.counter(PREFIX + name, createTags().and(labels));
   }
 
-  Timer getTimer(String name, String... labels) { return registry.timer(PREFIX + name, createTags().and(labels));
+  Timer getTimer(String name, String... labels) {
+    return registry.timer(PREFIX + name, createTags().and(labels));
   }
 
   void addGauge(String name, Supplier<Number> value, String... labels) {

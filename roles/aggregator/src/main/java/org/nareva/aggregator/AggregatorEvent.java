@@ -1,9 +1,9 @@
 package org.nareva.aggregator;
 
-import org.nareva.protocol.v1.RoundTiming;
 import java.util.Set;
 import org.nareva.aggregator.health.LeaderStep;
 import org.nareva.protocol.v1.Refusal;
+import org.nareva.protocol.v1.RoundTiming;
 import org.nareva.protocol.v1.Version;
 
 /**
@@ -48,9 +48,9 @@ public sealed interface AggregatorEvent {
   record VersionSaved(long round, long version, int siteCount) implements AggregatorEvent {}
 
   /** This group's part of the round has ended. */
-record RoundTimed(long round, RoundTiming timing) implements AggregatorEvent {}
+  record RoundTimed(long round, RoundTiming timing) implements AggregatorEvent {}
 
-/** This group refused the round. */
+  /** This group refused the round. */
   record RoundRefused(long round, Refusal refusal) implements AggregatorEvent {}
 
   record SiteBarred(long round, String siteId) implements AggregatorEvent {}

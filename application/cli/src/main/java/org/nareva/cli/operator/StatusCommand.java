@@ -184,7 +184,8 @@ final class StatusCommand implements Callable<Integer> {
     List<Round> rounds = status.getNationalGroup().recentRounds();
     for (Round round :
         rounds.subList(Math.max(0, rounds.size() - NATIONAL_ROUND_COUNT), rounds.size())) {
-      rows.add(createRow(round.round(), round.endedAt(), round.waitedFor(), round.describeOutcome()));
+      rows.add(
+          createRow(round.round(), round.endedAt(), round.waitedFor(), round.describeOutcome()));
       round
           .refusedChildren()
           .forEach((id, cause) -> rows.add(createRow("", "", "", "left out " + id + ": " + cause)));

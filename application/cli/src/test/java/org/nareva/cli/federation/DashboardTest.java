@@ -144,22 +144,28 @@ class DashboardTest {
       waitForText(browser, "#end", "Finished");
       waitForText(browser, "#waits", "Round 2");
 
-// The download, and then the values of the three plots.
-new Actions(browser).sendKeys(Keys.TAB, Keys.TAB, Keys.ENTER).perform();
-waitForText(browser, "details[open]", "Round 2: ");
-new Actions(browser).sendKeys(Keys.TAB, Keys.TAB, Keys.TAB, "SITE-0").perform();
+      // The download, and then the values of the three plots.
+      new Actions(browser).sendKeys(Keys.TAB, Keys.TAB, Keys.ENTER).perform();
+      waitForText(browser, "details[open]", "Round 2: ");
+      new Actions(browser).sendKeys(Keys.TAB, Keys.TAB, Keys.TAB, "SITE-0").perform();
       waitForText(browser, "#sites-count", "Showing 1 of 1");
       waitForText(browser, "#sites td:nth-child(5)", "never");
       waitForText(browser, "#sites", "Round 2: against the site's policy (" + MARKUP + ")");
       for (int width : List.of(1440, 360)) {
-browser.executeCdpCommand("Emulation.setDeviceMetricsOverride", Map.of("width", width, "height", 740, "deviceScaleFactor", 1, "mobile", false));
-// The longest ids that a roster allows.
-assertThat((Long) browser.executeScript("""
+        browser.executeCdpCommand(
+            "Emulation.setDeviceMetricsOverride",
+            Map.of("width", width, "height", 740, "deviceScaleFactor", 1, "mobile", false));
+        // The longest ids that a roster allows.
+        assertThat(
+                (Long)
+                    browser.executeScript(
+                        """
     const cells = [...document.querySelectorAll('#sites td:nth-child(-n + 2) span')];
     cells.forEach((cell) => (cell.textContent = 'w'.repeat(64)));
     return document.documentElement.scrollWidth;
-    """)).isLessThanOrEqualTo(width);
-}
+    """))
+            .isLessThanOrEqualTo(width);
+      }
       assertThat(
               browser.executeScript(
                   "return fetch(document.getElementById('download').href).then(reply => reply.status)"))
@@ -188,7 +194,10 @@ assertThat((Long) browser.executeScript("""
 
       federation.stopNode("national-0");
       waitForText(browser, "#stale", "does not answer");
-assertThat(browser.executeScript("return ['main', '#health'].map((query) => getComputedStyle(document.querySelector(query)).opacity)")).isEqualTo(List.of("1", "1"));
+      assertThat(
+              browser.executeScript(
+                  "return ['main', '#health'].map((query) => getComputedStyle(document.querySelector(query)).opacity)"))
+          .isEqualTo(List.of("1", "1"));
     } finally {
       browser.quit();
     }

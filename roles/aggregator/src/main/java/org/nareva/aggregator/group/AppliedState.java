@@ -170,7 +170,11 @@ public final class AppliedState implements ReplicatedState {
     }
     publishState(after);
     if (command.hasAccept() && GroupTransitions.isSealImplied(tier, after)) {
-      var _ = applyCommand(Commands.createSeal(command.getRound()).toBuilder().setProposedAtMillis(command.getProposedAtMillis()).build());
+      var _ =
+          applyCommand(
+              Commands.createSeal(command.getRound()).toBuilder()
+                  .setProposedAtMillis(command.getProposedAtMillis())
+                  .build());
     }
     return new byte[0];
   }

@@ -81,11 +81,15 @@ final class TransitionEvents {
       }
       default -> {}
     }
-    if (before.getRound().hasTiming() && Rounds.isInProgress(before.getRound()) && !Rounds.isInProgress(round)) {
-after.getRecentRoundsList().stream().filter(result -> result.getRound() == number && result.hasTiming())
-.forEach(result -> events.add(new AggregatorEvent.RoundTimed(number, result.getTiming())));
-}
-after.getBarredSitesList().stream()
+    if (before.getRound().hasTiming()
+        && Rounds.isInProgress(before.getRound())
+        && !Rounds.isInProgress(round)) {
+      after.getRecentRoundsList().stream()
+          .filter(result -> result.getRound() == number && result.hasTiming())
+          .forEach(
+              result -> events.add(new AggregatorEvent.RoundTimed(number, result.getTiming())));
+    }
+    after.getBarredSitesList().stream()
         .skip(before.getBarredSitesCount())
         .forEach(siteId -> events.add(new AggregatorEvent.SiteBarred(number, siteId)));
     if (after.getUnservedPaidRounds() > before.getUnservedPaidRounds()) {

@@ -102,7 +102,8 @@ final class DetailsReport {
                   details
                       .putSiteContactsBuilderIfAbsent(id)
                       .setConnected(connectedIds.contains(id))
-                      .setSilent(contact.isOverdue()).setReconnecting(contact.isReconnecting())
+                      .setSilent(contact.isOverdue())
+                      .setReconnecting(contact.isReconnecting())
                       .setAgeMillis(contact.age().toMillis())
                       .setSoftwareVersion(
                           SiteStatus.truncateVersion(contact.report().getSoftwareVersion()));

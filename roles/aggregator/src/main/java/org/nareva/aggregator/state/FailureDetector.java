@@ -51,7 +51,7 @@ public final class FailureDetector {
 
   private static final Duration OVERDUE_DELAY = Duration.ofSeconds(3);
 
-private static final int ROUND_AGE_DIVISOR = 10;
+  private static final int ROUND_AGE_DIVISOR = 10;
 
   private static final long MAX_OWN_MARGIN_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MAX_COMMON_MARGIN_NANOS = Duration.ofSeconds(5).toNanos();
@@ -64,12 +64,16 @@ private static final int ROUND_AGE_DIVISOR = 10;
 
   /** What an operator sees of a child that this leader or its predecessor has heard. */
   public record Contact(Duration age, ChildReport report, boolean hasDisconnected) {
-/** Returns whether the heartbeat that the child announced is overdue. */
-public boolean isOverdue() { return age.minusMillis(report.getIntervalMillis()).compareTo(OVERDUE_DELAY) > 0; }
+    /** Returns whether the heartbeat that the child announced is overdue. */
+    public boolean isOverdue() {
+      return age.minusMillis(report.getIntervalMillis()).compareTo(OVERDUE_DELAY) > 0;
+    }
 
     /** Returns whether the child was heard recently, but has sent this leader no report yet. */
     public boolean isReconnecting() {
-      return !hasDisconnected && report.equals(ChildReport.getDefaultInstance()) && age.compareTo(ABSENCE_TIMEOUT) < 0;
+      return !hasDisconnected
+          && report.equals(ChildReport.getDefaultInstance())
+          && age.compareTo(ABSENCE_TIMEOUT) < 0;
     }
   }
 
@@ -91,8 +95,8 @@ public boolean isOverdue() { return age.minusMillis(report.getIntervalMillis()).
     ChildReport report = ChildReport.getDefaultInstance();
     boolean isSubscribed;
 
-/** Whether its last subscription, to this leader or a predecessor, has ended. */
-boolean hasDisconnected;
+    /** Whether its last subscription, to this leader or a predecessor, has ended. */
+    boolean hasDisconnected;
 
     void restartSilence(long sinceNanos) {
       silentSinceNanos = sinceNanos;
@@ -184,15 +188,15 @@ boolean hasDisconnected;
     child.restartSilence(nowNanos + Math.max(0, interval.minus(getInterval()).toNanos()));
     child.report = report;
     child.isSubscribed = true;
-child.hasDisconnected = false;
+    child.hasDisconnected = false;
     return isNews;
   }
 
   /** Withdraws the child's report. Its timeout stays, since a short outage can close a stream. */
   public void recordDisconnection(String childId) {
     ChildState child = getChild(childId);
-child.isSubscribed = false;
-child.hasDisconnected = true;
+    child.isSubscribed = false;
+    child.hasDisconnected = true;
   }
 
   /** Returns the latest report of each connected child. */
@@ -211,7 +215,11 @@ child.hasDisconnected = true;
     return Map.copyOf(
         Maps.transformValues(
             Maps.filterValues(children, child -> child.wasHeard),
-            child -> new Contact(Duration.ofNanos(nowNanos - child.heardAtNanos), child.report, child.hasDisconnected)));
+            child ->
+                new Contact(
+                    Duration.ofNanos(nowNanos - child.heardAtNanos),
+                    child.report,
+                    child.hasDisconnected)));
   }
 
   /** Returns the time since the last message of each child that has sent one. */
@@ -245,9 +253,10 @@ child.hasDisconnected = true;
             .setRoundAgeMillis(
                 TimeUnit.NANOSECONDS.toMillis(nowNanos - roundStartNanos + inheritedAgeNanos));
     // A leader that steps down ends every subscription itself.
-boolean hasSubscribers = children.values().stream().anyMatch(child -> child.isSubscribed);
-for (String childId : childIds) { ChildState child = getChild(childId);
-silences.addHasDisconnected(hasSubscribers && child.hasDisconnected);
+    boolean hasSubscribers = children.values().stream().anyMatch(child -> child.isSubscribed);
+    for (String childId : childIds) {
+      ChildState child = getChild(childId);
+      silences.addHasDisconnected(hasSubscribers && child.hasDisconnected);
       silences.addUnheardMillis(
           child.wasHeard
               ? Math.max(0, TimeUnit.NANOSECONDS.toMillis(endNanos - child.heardAtNanos))
@@ -272,7 +281,8 @@ silences.addHasDisconnected(hasSubscribers && child.hasDisconnected);
     for (int index = 0; index < childIds.size(); index++) {
       ChildState child = getChild(childIds.get(index));
       child.wasHeard = silences.getUnheardMillis(index) >= 0;
-child.hasDisconnected = index < silences.getHasDisconnectedCount() && silences.getHasDisconnected(index);
+      child.hasDisconnected =
+          index < silences.getHasDisconnectedCount() && silences.getHasDisconnected(index);
       child.silentSinceNanos =
           startNanos - TimeUnit.MILLISECONDS.toNanos(silences.getSilenceMillis(index));
       child.heardAtNanos =

@@ -59,7 +59,7 @@ public final class GroupTransitions {
     GroupState next =
         RecoveryTransitions.updateControlRevision(state, applyKind(tier, state, command));
     next = RoundTimings.update(state, next, command);
-return tier == Tier.NATIONAL ? PaidRounds.updateCount(state, next, command) : next;
+    return tier == Tier.NATIONAL ? PaidRounds.updateCount(state, next, command) : next;
   }
 
   private static GroupState applyKind(Tier tier, GroupState state, Command command) {

@@ -24,7 +24,10 @@ final class RoundTimings {
     if (nowMillis == 0 || !(hasOpened || (old.hasTiming() && Rounds.isInProgress(old)))) {
       return after;
     }
-    RoundTiming.Builder timing = hasOpened ? RoundTiming.newBuilder().setOpenedAtMillis(nowMillis) : old.getTiming().toBuilder();
+    RoundTiming.Builder timing =
+        hasOpened
+            ? RoundTiming.newBuilder().setOpenedAtMillis(nowMillis)
+            : old.getTiming().toBuilder();
     if (timing.getSpecAtMillis() == 0 && !round.getSpec().isEmpty()) {
       timing.setSpecAtMillis(nowMillis);
     }
@@ -32,15 +35,20 @@ final class RoundTimings {
       recordCollection(timing, old, round, command);
     }
     int lastIndex = after.getRecentRoundsCount() - 1;
-    if (!Rounds.isInProgress(round) && lastIndex >= 0 && after.getRecentRounds(lastIndex).getRound() == round.getNumber()) {
+    if (!Rounds.isInProgress(round)
+        && lastIndex >= 0
+        && after.getRecentRounds(lastIndex).getRound() == round.getNumber()) {
       GroupState.Builder next = after.toBuilder();
       next.getRecentRoundsBuilder(lastIndex).setTiming(timing.setEndedAtMillis(nowMillis));
       return next.build();
     }
-    return timing.build().equals(round.getTiming()) ? after : after.toBuilder().setRound(round.toBuilder().setTiming(timing)).build();
+    return timing.build().equals(round.getTiming())
+        ? after
+        : after.toBuilder().setRound(round.toBuilder().setTiming(timing)).build();
   }
 
-  private static void recordCollection(RoundTiming.Builder timing, Round old, Round round, Command command) {
+  private static void recordCollection(
+      RoundTiming.Builder timing, Round old, Round round, Command command) {
     long nowMillis = command.getProposedAtMillis();
     String childId = command.getChildId();
     if ((command.hasAccept() || command.hasReject() || command.hasAnswer())
@@ -58,7 +66,10 @@ final class RoundTimings {
       // The child that got furthest fell silent last.
       old.getChildrenList().stream()
           .filter(Rounds::isUndecided)
-          .max(Comparator.comparing(Child::hasOffer).thenComparing(child -> child.getGranteeId() != 0).thenComparing(Child::getAnswered))
+          .max(
+              Comparator.comparing(Child::hasOffer)
+                  .thenComparing(child -> child.getGranteeId() != 0)
+                  .thenComparing(Child::getAnswered))
           .ifPresent(child -> timing.setAwaitedChildId(child.getId()));
     }
   }

@@ -59,7 +59,13 @@ public final class Downloads {
             replica.tier == Tier.NATIONAL
                 ? MAX_ROUND_STREAMS_PER_REGIONAL_REPLICA
                 : MAX_ROUND_STREAMS_PER_MEMBER,
-            Math.max(MAX_ROUND_STREAMS, replica.tier == Tier.NATIONAL ? MAX_ROUND_STREAMS_PER_MEMBER * replica.getRoster().getRegionIds().size() : 0), Stream::getIdleTime); }
+            Math.max(
+                MAX_ROUND_STREAMS,
+                replica.tier == Tier.NATIONAL
+                    ? MAX_ROUND_STREAMS_PER_MEMBER * replica.getRoster().getRegionIds().size()
+                    : 0),
+            Stream::getIdleTime);
+  }
 
   /** Starts a download. {@code onProgress} runs after each chunk. */
   void start(

@@ -336,21 +336,21 @@ class FailureDetectorTest {
   }
 
   @Test
-void successorDoesNotExpectASiteThatHadDisconnected() {
-List<String> ids = List.of("live", "stopped");
-var detector = new FailureDetector(Tier.REGIONAL, schedule, 0);
-ids.forEach(id -> detector.recordReport(id, ChildReport.getDefaultInstance(), 0));
-detector.recordDisconnection("stopped");
+  void successorDoesNotExpectASiteThatHadDisconnected() {
+    List<String> ids = List.of("live", "stopped");
+    var detector = new FailureDetector(Tier.REGIONAL, schedule, 0);
+    ids.forEach(id -> detector.recordReport(id, ChildReport.getDefaultInstance(), 0));
+    detector.recordDisconnection("stopped");
 
-var successor = new FailureDetector(Tier.REGIONAL, schedule, 0);
-successor.inheritSilences(ids, detector.exportSilences(ids, 0));
+    var successor = new FailureDetector(Tier.REGIONAL, schedule, 0);
+    successor.inheritSilences(ids, detector.exportSilences(ids, 0));
 
-assertThat(successor.getContacts(0))
-.hasEntrySatisfying("live", contact -> assertThat(contact.isReconnecting()).isTrue())
-.hasEntrySatisfying("stopped", contact -> assertThat(contact.isReconnecting()).isFalse());
-}
+    assertThat(successor.getContacts(0))
+        .hasEntrySatisfying("live", contact -> assertThat(contact.isReconnecting()).isTrue())
+        .hasEntrySatisfying("stopped", contact -> assertThat(contact.isReconnecting()).isFalse());
+  }
 
-private void deliverAllButSiteZero(int siteCount) {
+  private void deliverAllButSiteZero(int siteCount) {
     region.apply(region.createOpen(2, siteCount));
     Spec spec = Spec.newBuilder().setCheckedIn(20).setFloor(14).build();
     region.apply(Commands.createSpec(2, spec.toByteString()).toBuilder());

@@ -21,11 +21,24 @@ class RoundTimingsTest {
     for (int index = 0; index < 8; index++) {
       region.deliver(index, 1);
     }
-    region.apply(Commands.forChild(1, "c8").setReject(RefusedException.createRefusal(Reason.MALFORMED, "invalid")).setProposedAtMillis(3000));
+    region.apply(
+        Commands.forChild(1, "c8")
+            .setReject(RefusedException.createRefusal(Reason.MALFORMED, "invalid"))
+            .setProposedAtMillis(3000));
     region.apply(Commands.createSeal(1).toBuilder().setProposedAtMillis(sealedAtMillis));
-    region.apply(Commands.createRefusal(1, Reason.ROUND_CLOSED, "closed").toBuilder().setProposedAtMillis(9000));
+    region.apply(
+        Commands.createRefusal(1, Reason.ROUND_CLOSED, "closed").toBuilder()
+            .setProposedAtMillis(9000));
 
     assertThat(region.state.getRecentRounds(0).getTiming())
-        .isEqualTo(RoundTiming.newBuilder().setOpenedAtMillis(1000).setSpecAtMillis(2000).setDecidedAtMillis(3000).setSealedAtMillis(sealedAtMillis).setEndedAtMillis(9000).setAwaitedChildId(expectedId).build());
+        .isEqualTo(
+            RoundTiming.newBuilder()
+                .setOpenedAtMillis(1000)
+                .setSpecAtMillis(2000)
+                .setDecidedAtMillis(3000)
+                .setSealedAtMillis(sealedAtMillis)
+                .setEndedAtMillis(9000)
+                .setAwaitedChildId(expectedId)
+                .build());
   }
 }

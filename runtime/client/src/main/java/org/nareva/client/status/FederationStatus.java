@@ -1,6 +1,5 @@
 package org.nareva.client.status;
 
-import org.nareva.protocol.v1.RoundTiming;
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
@@ -28,6 +27,7 @@ import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
+import org.nareva.protocol.v1.RoundTiming;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Spec;
 import org.nareva.protocol.v1.StatusDetails;
@@ -93,7 +93,8 @@ public record FederationStatus(
       @Nullable FailedTrainers failedTrainers,
       @Nullable Cause refusal,
       Map<String, Cause> refusedChildren,
-      @Nullable Instant endedAt, @Nullable RoundWait waitedFor) {
+      @Nullable Instant endedAt,
+      @Nullable RoundWait waitedFor) {
     public String describeOutcome() {
       if (refusal != null) {
         return "refused: " + refusal;
@@ -205,15 +206,21 @@ public record FederationStatus(
   }
 
   /** Returns null unless the round's timing is known. */
-private static @Nullable RoundWait findWait(RoundResult national, NodeStatuses replies) {
-String regionId = national.getTiming().getAwaitedChildId();
-RoundTiming regional = Stream.of(regionId).filter(replies.roster().getRegionIds()::contains)
- .flatMap(id -> replies.getAssigneeStatus(id).getRecentRoundsList().stream())
- .filter(result -> result.getRound() == national.getRound()).map(RoundResult::getTiming).findAny().orElse(RoundTiming.getDefaultInstance());
-return national.hasTiming() ? RoundWait.create(national.getTiming(), regional) : null;
-}
+  private static @Nullable RoundWait findWait(RoundResult national, NodeStatuses replies) {
+    String regionId = national.getTiming().getAwaitedChildId();
+    RoundTiming regional =
+        Stream.of(regionId)
+            .filter(replies.roster().getRegionIds()::contains)
+            .flatMap(id -> replies.getAssigneeStatus(id).getRecentRoundsList().stream())
+            .filter(result -> result.getRound() == national.getRound())
+            .map(RoundResult::getTiming)
+            .findAny()
+            .orElse(RoundTiming.getDefaultInstance());
+    return national.hasTiming() ? RoundWait.create(national.getTiming(), regional) : null;
+  }
 
-public static Round createRound(RoundResult result, StatusDetails details, @Nullable RoundWait wait) {
+  public static Round createRound(
+      RoundResult result, StatusDetails details, @Nullable RoundWait wait) {
     Map<String, Cause> refusedChildren = new TreeMap<>();
     result
         .getRefusedChildrenMap()
@@ -229,7 +236,8 @@ public static Round createRound(RoundResult result, StatusDetails details, @Null
             : null,
         result.hasRefusal() ? new Cause(result.getRefusal()) : null,
         refusedChildren,
-        Timeline.toInstant(details.getEndedAtMillisOrDefault(result.getRound(), 0)), wait);
+        Timeline.toInstant(details.getEndedAtMillisOrDefault(result.getRound(), 0)),
+        wait);
   }
 
   private static Group createGroup(String id, List<Member> members, NodeStatuses replies) {
@@ -251,7 +259,12 @@ public static Round createRound(RoundResult result, StatusDetails details, @Null
                     id.equals(Roster.NATIONAL_GROUP)
                         ? result
                         : applyNationalResult(result, id, national))
-            .map(result -> createRound(result, newest.getDetails(), id.equals(Roster.NATIONAL_GROUP) ? findWait(result, replies) : null))
+            .map(
+                result ->
+                    createRound(
+                        result,
+                        newest.getDetails(),
+                        id.equals(Roster.NATIONAL_GROUP) ? findWait(result, replies) : null))
             .toList());
   }
 

@@ -1,6 +1,5 @@
 package org.nareva.client.status;
 
-import org.nareva.protocol.v1.Reason;
 import static org.nareva.client.status.Problem.Severity.CRITICAL;
 import static org.nareva.client.status.Problem.Severity.INFO;
 import static org.nareva.client.status.Problem.Severity.WARNING;
@@ -25,6 +24,7 @@ import org.nareva.config.Role;
 import org.nareva.config.Roster;
 import org.nareva.protocol.v1.FileLoss;
 import org.nareva.protocol.v1.KeyHolderStatus;
+import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
 
@@ -34,9 +34,10 @@ final class ProblemFinder {
   private static final String FILE_LOSS_ACTION =
       "If a backup or an old disk has the files, see 'Lost files' in docs/reference/recovery.md.";
 
-  private static final String KEY_LOSS_ACTION = "A key holder loses the round's key when it restarts, so restart one at a time. Once 5 answer, the next round needs no action.";
+  private static final String KEY_LOSS_ACTION =
+      "A key holder loses the round's key when it restarts, so restart one at a time. Once 5 answer, the next round needs no action.";
 
-/** Every version is briefly unserved. */
+  /** Every version is briefly unserved. */
   private static final Duration SERVING_DELAY = Duration.ofSeconds(10);
 
   private final Roster roster;
@@ -255,8 +256,15 @@ final class ProblemFinder {
         "No contact with",
         "site",
         "Ask each hospital to run 'nareva doctor'.");
-    addProblem(WARNING, listSiteIds(State.SILENT), "Heartbeats are overdue from", "connected site", "A round may wait for each. If this lasts, ask the hospital to run 'nareva doctor'.");
-addProblem( INFO, listSiteIds(State.RECONNECTING),
+    addProblem(
+        WARNING,
+        listSiteIds(State.SILENT),
+        "Heartbeats are overdue from",
+        "connected site",
+        "A round may wait for each. If this lasts, ask the hospital to run 'nareva doctor'.");
+    addProblem(
+        INFO,
+        listSiteIds(State.RECONNECTING),
         "A new regional leader has yet to hear",
         "site",
         "It needs no action.");
@@ -314,7 +322,11 @@ addProblem( INFO, listSiteIds(State.RECONNECTING),
     RoundResult last = national.getRecentRoundsList().getLast();
     if (last.hasRefusal()) {
       String cause = new Cause(last.getRefusal()).toString();
-      addCause(CRITICAL, "Round %d was refused".formatted(last.getRound()), cause, last.getRefusal().getReason() == Reason.TOO_FEW_KEY_HOLDERS ? KEY_LOSS_ACTION : "");
+      addCause(
+          CRITICAL,
+          "Round %d was refused".formatted(last.getRound()),
+          cause,
+          last.getRefusal().getReason() == Reason.TOO_FEW_KEY_HOLDERS ? KEY_LOSS_ACTION : "");
     }
     addProblem(
         WARNING,

@@ -54,9 +54,9 @@ public record SiteStatus(
     /** It is connected, but its region's last round left it out. */
     LEFT_OUT,
     OFFLINE,
-/** It is connected, but its heartbeat is overdue. */
-SILENT,
-/** Its region has no leader that answers. */
+    /** It is connected, but its heartbeat is overdue. */
+    SILENT,
+    /** Its region has no leader that answers. */
     UNKNOWN,
     /** Its region has a new leader, which it has yet to find. */
     RECONNECTING,
@@ -118,7 +118,9 @@ SILENT,
           !region.getLeader()
               ? State.UNKNOWN
               : contact.getReconnecting() ? State.RECONNECTING : State.OFFLINE;
-    } else if (contact.getSilent()) { state = State.SILENT; } else if (refused.isPresent()
+    } else if (contact.getSilent()) {
+      state = State.SILENT;
+    } else if (refused.isPresent()
         && refused.get().equals(region.getRecentRoundsList().getLast())) {
       state = remainingCount == 0 ? State.BUDGET_SPENT : State.LEFT_OUT;
     } else {
@@ -131,7 +133,8 @@ SILENT,
         Timeline.toInstant(
             region.getDetails().containsSiteContacts(id)
                 ? now.toEpochMilli() - contact.getAgeMillis()
-                : 0), history.getIncludedRound() == 0 ? null : history.getIncludedRound(),
+                : 0),
+        history.getIncludedRound() == 0 ? null : history.getIncludedRound(),
         Timeline.toInstant(history.getIncludedAtMillis()),
         history.getIncludedIsLowerBound() || !isNationalCurrent,
         national.hasDetails() && (isNationalCurrent || contact.hasBudget()) ? epsilon : null,
