@@ -17,6 +17,7 @@ import org.nareva.aggregator.rpc.MethodBinder;
 import org.nareva.aggregator.state.Assignments;
 import org.nareva.aggregator.state.LostReceipts;
 import org.nareva.aggregator.state.PolicyClock;
+import org.nareva.aggregator.state.RegionalRecords;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Round;
@@ -30,6 +31,7 @@ import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundDirective;
 import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.transport.Callers;
 import org.nareva.transport.Refusals;
 
@@ -71,6 +73,7 @@ public final class Subscriptions {
   /** Sends the view of {@code timed} on each stream that lacks it. */
   void publishView(AppliedState.TimedState timed, PolicyClock clock) {
     Optional<RoundView> view = role.createView(timed.state());
+    Optional<SignedVersion> announcement = RegionalRecords.findAnnouncement(timed.state());
     long rosterVersion = replica.getRoster().getVersion();
     Directives directives = createDirectives();
     for (Stream stream : streams.values()) {
@@ -81,6 +84,7 @@ public final class Subscriptions {
       } else if (view.isPresent()) {
         stream.sendView(view.get(), timed);
         stream.sendChangedDirective(directives);
+        announcement.ifPresent(stream::announceVersion);
       }
     }
   }
@@ -126,6 +130,7 @@ public final class Subscriptions {
     private long sentSpecRound;
 
     private long sentLostRound;
+    private SignedVersion announcedVersion = SignedVersion.getDefaultInstance();
     private long sentAssignmentNumber;
     private HostNotice sentNotice = HostNotice.getDefaultInstance();
     private long ageRound;
@@ -266,6 +271,17 @@ public final class Subscriptions {
       sentAssignmentNumber = assignmentNumber;
       sentPhase = round.getPhase();
       sentSpecRound = sendsSpec ? sentRound : sentSpecRound;
+    }
+
+    synchronized void announceVersion(SignedVersion version) {
+      if (!ended && response.isReady() && !version.equals(announcedVersion)) {
+        announcedVersion = version;
+        response.onNext(
+            RoundView.newBuilder()
+                .setRosterVersion(rosterVersion)
+                .setAnnouncedVersion(version)
+                .build());
+      }
     }
 
     private long getRoundAgeMillis() {

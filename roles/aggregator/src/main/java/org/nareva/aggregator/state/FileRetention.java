@@ -23,6 +23,11 @@ public final class FileRetention {
   private static final long MAX_MODEL_SIZE = 512L << 20;
 
   /**
+   * Larger weights would take the link from the next round's delta, so only checkpoints have them.
+   */
+  private static final long MAX_COPIED_WEIGHTS_SIZE = 64L << 20;
+
+  /**
    * A region's share of the served versions' files.
    *
    * @param requiredFiles the approved model's, then the replay files of its versions, newest first
@@ -65,7 +70,9 @@ public final class FileRetention {
       List<BlobRef> replayFiles = StoredFiles.listReplayFiles(records.get(number));
       List<BlobRef> modelFiles = Derivations.getDerivedModelFiles(version);
       if (orderRegions(regionIds, number).indexOf(regionId) < COPY_COUNT) {
-        newestModelFiles = requiredFiles.size() == 1 ? modelFiles : newestModelFiles;
+        boolean isLarge =
+            version.hasDelta() && version.getWeights().getSize() > MAX_COPIED_WEIGHTS_SIZE;
+        newestModelFiles = requiredFiles.size() == 1 && !isLarge ? modelFiles : newestModelFiles;
         requiredFiles.add(replayFiles);
       }
       retainedFiles.addAll(replayFiles);
