@@ -53,7 +53,11 @@ final class Participation {
         case HistoryEvent.FaultStarted fault when fleetTargets.contains(fault.nodes()) ->
             fault.nodes().forEach(site -> outageStartsBySite.put(site, fault.round()));
         case HistoryEvent.FaultEnded fault when fleetTargets.contains(fault.nodes()) ->
-            fault.nodes().forEach(site -> outageEndsBySite.put(site, fault.round()));
+            {
+          // A killed site may still be starting when the next round opens.
+          long lastRound = fault.round() + (fault.action().equals("kill") ? 1 : 0);
+          fault.nodes().forEach(site -> outageEndsBySite.put(site, lastRound));
+        }
         case HistoryEvent.HeaderRecorded recorded -> addHeader(recorded.header());
         case HistoryEvent.TrainingFailed failure -> failures.add(failure);
         case HistoryEvent.OfferSent sent -> addHeader(sent.header());
