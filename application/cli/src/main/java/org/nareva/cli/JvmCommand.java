@@ -1,5 +1,6 @@
 package org.nareva.cli;
 
+import org.nareva.derivation.SuppliedModel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import org.nareva.transport.EventLoops;
  */
 public final class JvmCommand {
   private static final long MIB = 1 << 20;
+  public static final long NATIONAL_BASE_HEAP_SIZE = 512 * MIB;
   private static final int REGIONAL_CARRIER_COUNT = 4;
   private static final int MAX_NATIONAL_CARRIER_COUNT = 8;
   private static final int NODES_PER_IO_THREAD = 20;
@@ -239,6 +241,9 @@ public final class JvmCommand {
   /** Allows the largest accepted CSV file for each busy site, and for one reload beside them. */
   public static long computeHeapSize(Role role, Settings settings, int nodeCount) {
     long heapSize = computeHeapSize(role, settings.dimension(), nodeCount);
+    if (role == Role.NATIONAL && settings.initialModelSha256() != null && SuppliedModel.usesDeltas(settings)) {
+      return nodeCount * NATIONAL_BASE_HEAP_SIZE; // Every vector is in a file.
+    }
     if (role == Role.NATIONAL && settings.unit() == PrivacyUnit.PATIENT) {
       // The Nesterov state has 3 further vectors. The round, its cache store and a replay hold one.
       return heapSize + nodeCount * 3L * 3 * Float.BYTES * settings.dimension();
@@ -263,7 +268,7 @@ public final class JvmCommand {
       case SITE -> (160 + 2L * nodeCount) * MIB + countBusyNodes(nodeCount) * 13L * vectorSize;
       // Only the checksums of unfinished uploads and the fingerprint grow with the dimension.
       case REGION -> nodeCount * (104 * MIB + dimension / 4);
-      case NATIONAL, OPERATOR -> nodeCount * (512 * MIB + 16 * vectorSize);
+      case NATIONAL, OPERATOR -> nodeCount * (NATIONAL_BASE_HEAP_SIZE + 16 * vectorSize);
       case KEY_HOLDER -> nodeCount * 512L * MIB;
     };
   }

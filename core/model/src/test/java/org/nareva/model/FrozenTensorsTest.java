@@ -1,5 +1,10 @@
 package org.nareva.model;
 
+import org.nareva.tensors.IntSource;
+import org.nareva.tensors.TensorFile;
+import java.util.Arrays;
+import java.util.Random;
+import java.io.ByteArrayOutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,6 +41,38 @@ class FrozenTensorsTest {
                 new Tensor("output", List.of(1))));
     return new FloatTensors(
         layout, new float[] {-0f, 0.1f, 1, 1e-5f, 2}, Map.of("frozen_tensors", frozenNames));
+  }
+
+  @Test
+  void streamedStepHasTheBytesOfTheStepOnTheHeap(@TempDir Path directory) throws IOException {
+    var layout = new TensorLayout(List.of(new TensorLayout.Tensor("a", List.of(20_000)), new TensorLayout.Tensor("b", List.of(20_000))));
+    int[] aggregate = new Random(1).ints(40_000, -99, 99).toArray();
+    for (Map<String, String> metadata : List.of(Map.<String, String>of(), Map.of(FrozenTensors.METADATA_KEY, "[\"a\"]"))) {
+      float[] values = new float[40_000];
+      Arrays.fill(values, -0f);
+      FloatTensors state = ServerOptimizer.createInitial(new FloatTensors(layout, values, metadata)).optimizerState();
+      Path file = Files.write(directory.resolve("state"), encodeTensors(state));
+      var optimizer = new ServerOptimizer(0.7);
+      Checkpoint expected = optimizer.applyStep(state, new ServerOptimizer.Step(aggregate, 40_000, 0.01, 9, 5));
+
+      var output = new ByteArrayOutputStream();
+      try (TensorFile previous = TensorFile.open(file)) {
+        optimizer.writeNextState(output, previous, IntSource.wrap(aggregate), 0.01, 9, 5);
+      }
+      assertThat(output.toByteArray()).isEqualTo(encodeTensors(expected.optimizerState()));
+      Files.write(file, output.toByteArray());
+      output.reset();
+      try (TensorFile next = TensorFile.open(file)) {
+        ModelFile.writeCanonical(output, next, /* description= */ null);
+      }
+      assertThat(output.toByteArray()).isEqualTo(encodeTensors(expected.weights()));
+    }
+  }
+
+  private static byte[] encodeTensors(FloatTensors tensors) throws IOException {
+    var output = new ByteArrayOutputStream();
+    Safetensors.writeFloats(output, tensors);
+    return output.toByteArray();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package org.nareva.derivation;
 
+import org.nareva.tensors.TensorFile;
+import java.io.OutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -173,6 +175,13 @@ public final class ServerStep {
         }
       }
     };
+  }
+
+  /** Writes the next state of a supplied model's run in formats 2 to 4, which had no deltas. */
+  public void writeUnthresholdedState(OutputStream output, Path previousState) throws IOException {
+    try (TensorFile previous = TensorFile.open(previousState)) {
+      new ServerOptimizer(settings.serverRate()).writeNextState(output, previous, aggregate, getUnit(), rosterWeight, calibration.getStandardDeviation(siteCount));
+    }
   }
 
   private double getUnit() {

@@ -52,17 +52,17 @@ final class DeltaModels {
 
   private final LocalReplica replica;
   private final CachedFiles cache;
-  private final CachedFiles.Origin inMemoryReplay;
+  private final CachedFiles.Origin earlierFormatReplay;
 
   /** The base of the next step, which the cache must not evict. */
   private @Nullable Model pinned;
 
   private long verifiedRound;
 
-  DeltaModels(LocalReplica replica, CachedFiles cache, CachedFiles.Origin inMemoryReplay) {
+  DeltaModels(LocalReplica replica, CachedFiles cache, CachedFiles.Origin earlierFormatReplay) {
     this.replica = replica;
     this.cache = cache;
-    this.inMemoryReplay = inMemoryReplay;
+    this.earlierFormatReplay = earlierFormatReplay;
   }
 
   /** Verifies the latest version's files once in each round, before its step needs them. */
@@ -133,7 +133,7 @@ final class DeltaModels {
               || (isBase && !version.hasPackedAggregate())) {
             leases.add(new FileLease(replica.getPayloads().getVerified(Blobs.toId(file))));
           } else if (isBase) {
-            leases.add(cache.storeFile(file, inMemoryReplay));
+            leases.add(cache.storeFile(file, earlierFormatReplay));
           }
         }
         if (leases.size() == 2) {

@@ -1,5 +1,11 @@
 package org.nareva.aggregator.versions;
 
+import java.util.List;
+import org.nareva.model.ModelDescription.Privacy;
+import org.nareva.model.ModelFile;
+import org.nareva.model.ServerOptimizer;
+import org.nareva.derivation.ModelDescriptions;
+import org.nareva.derivation.SuppliedModel;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
@@ -144,6 +150,9 @@ final class DerivedFiles {
       deltaModels.copyFile(state, version, file, output);
       return;
     }
+    if (!file.equals(version.getAggregate()) && !version.hasTrainingCopy() && tryCopyUnthresholded(state, version, file, output)) {
+      return;
+    }
     RoundInputs inputs = RoundInputs.readFiles(replica, version);
     if (file.equals(version.getAggregate())) {
       inputs.writeAggregate(output);
@@ -164,6 +173,33 @@ final class DerivedFiles {
         version.getOptimizerState(),
         stream -> Safetensors.writeFloats(stream, checkpoint.optimizerState()),
         Runnable::run); // Another thread would hold the state beyond the reservation.
+  }
+
+  /** Replays a supplied model's version of formats 2 to 4, from file to file. */
+  private boolean tryCopyUnthresholded(GroupState state, Version version, BlobRef file, OutputStream output) throws IOException {
+    Deque<Version> steps = new ArrayDeque<>(List.of(version));
+    FileLease current = findBase(state, (int) version.getNumber() - 1, steps);
+    try {
+      if (!SuppliedModel.usesDeltas(replica.getRoster().getSettings()) || !ServerOptimizer.isUnthresholded(TensorFile.readInfo(current.path()))) {
+        return false;
+      }
+      for (Version step : steps) {
+        FileLease previous = current;
+        ServerStep serverStep = RoundInputs.readFiles(replica, step).createStep();
+        current = cache.storeFile(step.getOptimizerState(), (_, stream) -> serverStep.writeUnthresholdedState(stream, previous.path()));
+        previous.close();
+      }
+      if (file.equals(version.getOptimizerState())) {
+        Files.copy(current.path(), output);
+        return true;
+      }
+      try (TensorFile sums = TensorFile.open(current.path())) {
+        ModelFile.writeCanonical(output, sums, ModelDescriptions.create(RoundInputs.readRoster(replica, version), Privacy.NOISED));
+        return true;
+      }
+    } finally {
+      current.close();
+    }
   }
 
   private void copyForReader(BlobRef file, OutputStream output)

@@ -240,6 +240,9 @@ final class HostedRun implements AutoCloseable {
         command.add(command.indexOf("-cp"), READER_COMPILER_OPTION);
       }
     }
+    if (process.role() == Role.NATIONAL && workload.hasStreamingTrainer()) {
+      command.add(command.indexOf("-cp"), "-Xmx" + JvmCommand.NATIONAL_BASE_HEAP_SIZE);
+    }
     if (slowDiskTargets.stream()
         .anyMatch(target -> target.mayInclude(process.role(), process.groupId(), process.name()))) {
       command.add(1, "-javaagent:" + directory.getAgentJar());
