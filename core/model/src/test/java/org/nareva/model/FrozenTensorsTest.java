@@ -1,5 +1,6 @@
 package org.nareva.model;
 
+import org.nareva.tensors.FrozenTensors;
 import org.nareva.tensors.IntSource;
 import org.nareva.tensors.TensorFile;
 import java.util.Arrays;

@@ -1,5 +1,10 @@
 package org.nareva.site;
 
+import org.nareva.tensors.TensorFile;
+import org.nareva.model.ModelDescription;
+import org.nareva.model.ModelFile;
+import org.nareva.client.Blobs;
+import java.security.DigestOutputStream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
@@ -81,18 +86,19 @@ final class ModelCache {
     };
   }
 
-  /** Starts an empty cache from the site's own copy of version 0, which a fetch then verifies. */
-  void seedWeights(Path initialFile, ByteString hash) {
+  /** Starts an empty cache with version 0, from the site's own copy of the initial model. */
+  void seedWeights(Path initialFile, ModelDescription description) {
     try {
       if (Files.isRegularFile(initialFile) && !readHeldRecord().hasWeights()) {
-        BlobRef weights =
-            BlobRef.newBuilder().setHash(hash).setSize(Files.size(initialFile)).build();
-        try (OutputStream output = Files.newOutputStream(getPath(weights))) {
-          Files.copy(initialFile, output);
+        Path temporary = directory.resolve("output.tmp");
+        MessageDigest digest = BlobId.createDigest();
+        try (TensorFile model = TensorFile.open(initialFile);
+            var output = new DigestOutputStream(Files.newOutputStream(temporary), digest)) {
+          ModelFile.writeCanonical(output, model, description);
         }
-        Files.write(
-            directory.resolve(RECORD_FILE_NAME),
-            Version.newBuilder().setWeights(weights).build().toByteArray());
+        BlobRef weights = Blobs.toRef(BlobId.of(digest.digest(), Files.size(temporary)));
+        Files.move(temporary, getPath(weights), StandardCopyOption.ATOMIC_MOVE);
+        Files.write(directory.resolve(RECORD_FILE_NAME), Version.newBuilder().setWeights(weights).build().toByteArray());
       }
     } catch (IOException failure) {
       LOGGER.warn("cannot copy {}, so it will be downloaded: {}", initialFile, failure.toString());

@@ -1,5 +1,7 @@
 package org.nareva.site;
 
+import org.nareva.model.ModelDescription;
+import org.nareva.config.Roster;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -111,9 +113,9 @@ public final class SiteNode implements AutoCloseable {
       var outbox = new Outbox(directory);
       ReleaseWarmUp.runAtStartUp(config, outbox, process.getSiteCount());
       var models = new ModelCache(directory);
-      String initialHash = config.getRoster().getSettings().initialModelSha256();
-      if (initialHash != null) {
-        models.seedWeights(config.getInitialModelFile(), ByteString.fromHex(initialHash));
+      Roster roster = config.getRoster();
+      if (roster.getSettings().initialModelSha256() != null) {
+        models.seedWeights(config.getInitialModelFile(), new ModelDescription(roster.getFederation(), ModelDescription.Privacy.PUBLIC, roster.getSettings().records()));
       }
       var training = new Training(config, plan);
       Optional<SnapshotWatcher> snapshotWatcher =

@@ -1,5 +1,7 @@
 package org.nareva.site;
 
+import org.nareva.tensors.FloatTensors;
+import org.nareva.model.ModelDescription;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,6 +37,7 @@ import org.nareva.tensors.Safetensors;
 @SuppressWarnings("NullAway.Init")
 class ModelCacheTest {
   private static final int DIMENSION = DeltaCode.BLOCK_LENGTH;
+  private static final ModelDescription DESCRIPTION = new ModelDescription("test", ModelDescription.Privacy.PUBLIC, null);
 
   private final Map<BlobRef, byte[]> files = new HashMap<>();
   private final List<Version> versions = new ArrayList<>();
@@ -133,11 +136,11 @@ class ModelCacheTest {
   @Test
   void ownCopyOfTheInitialModelSavesItsDownloadUnlessItDiffers() throws Exception {
     Path initialFile = Files.write(directory.resolve("initial"), files.get(getWeights(0)));
-    cache.seedWeights(initialFile, getWeights(0).getHash());
+    cache.seedWeights(initialFile, DESCRIPTION);
     assertThat(fetchVersion(1)).containsExactly(getDelta(1));
 
     cache = new ModelCache(directory.resolve("other"));
-    cache.seedWeights(Files.write(initialFile, files.get(getWeights(5))), getWeights(0).getHash());
+    cache.seedWeights(Files.write(initialFile, files.get(getWeights(5))), DESCRIPTION);
     assertThat(fetchVersion(0)).containsExactly(getWeights(0));
   }
 
@@ -173,7 +176,7 @@ class ModelCacheTest {
             .setBaseDelta(versions.getLast().getDelta())
             .setSafetensorsHeader(
                 ByteString.copyFrom(
-                    Safetensors.createFloatHeader(ModelFile.createTensors(weights))))
+                    Safetensors.createFloatHeader(createTensors())))
             .build();
     Path file = directory.resolve("delta-" + versions.size());
     try (var output = new HashedFile(file)) {
@@ -191,8 +194,12 @@ class ModelCacheTest {
 
   private BlobRef putWeights() throws IOException {
     var output = new ByteArrayOutputStream();
-    ModelFile.write(output, weights);
+    Safetensors.writeFloats(output, createTensors());
     return putFile(output.toByteArray());
+  }
+
+  private FloatTensors createTensors() {
+    return DESCRIPTION.attachTo(ModelFile.createTensors(weights));
   }
 
   private BlobRef putFile(byte[] content) {

@@ -38,7 +38,7 @@ final class SiteSilencer implements ClientInterceptor {
   }
 
   boolean hasDroppedOut(long round) {
-    return silentRound.get() == round;
+    return round > 0 && silentRound.get() == round; // An acknowledgement has round 0.
   }
 
   void awaitSilenceEnd() throws InterruptedException {
