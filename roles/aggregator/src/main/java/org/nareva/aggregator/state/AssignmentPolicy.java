@@ -80,8 +80,9 @@ public final class AssignmentPolicy {
     var policy = new AssignmentPolicy(round, inputs, groups);
     List<Command> moves = new ArrayList<>();
     for (Child region : round.getChildrenList()) {
+      // An ended round may list a region that the roster has removed since.
       if (AssignmentTransitions.isMovable(round, region)
-          && !inputs.roster().getSites(region.getId()).isEmpty()) {
+          && inputs.roster().getRegionIds().contains(region.getId())) {
         policy
             .selectTarget(region)
             .ifPresent(groupId -> moves.add(policy.createMove(region, groupId)));
@@ -108,6 +109,7 @@ public final class AssignmentPolicy {
       return Optional.of(region.getId());
     }
     return hostIds.stream()
+        .filter(_ -> !roster.getSites(region.getId()).isEmpty())
         .filter(id -> !id.equals(assigneeId) && mayReplace(groups.get(id), groups.get(assigneeId)))
         .sorted(
             Comparator.comparingInt(

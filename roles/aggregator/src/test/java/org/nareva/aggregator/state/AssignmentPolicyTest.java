@@ -14,11 +14,14 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Round;
 import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RegionProgress;
 
@@ -113,6 +116,22 @@ class AssignmentPolicyTest {
 
     assertThat(runSeconds(6, 0, 1, 2, 3)).containsKey("region-0");
     assertThat(runSeconds(1, 0, 1, 2, 3)).isEmpty();
+  }
+
+  @Test
+  void regionThatTheRosterHasRemovedDoesNotMove() {
+    Round ended =
+        Round.newBuilder()
+            .setNumber(2)
+            .setPhase(Phase.PHASE_ENDED)
+            .addChildren(Child.newBuilder().setId("removed"))
+            .build();
+    var regions = new Liveness(Map.of(), Set.of(), Set.of());
+    var inputs =
+        new NationalPolicy.Inputs(
+            roster, null, /* reachesRegion= */ true, regions, 0, 0, new PolicyClock(0));
+
+    assertThat(AssignmentPolicy.decideMoves(ended, inputs, groups)).isEmpty();
   }
 
   @Test
