@@ -1,6 +1,5 @@
 package org.nareva.cli;
 
-import org.nareva.derivation.SuppliedModel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import org.nareva.config.NodeConfig;
 import org.nareva.config.PrivacyUnit;
 import org.nareva.config.Role;
 import org.nareva.config.Settings;
+import org.nareva.derivation.SuppliedModel;
 import org.nareva.records.EncodedRecords;
 import org.nareva.tensors.SegmentPool;
 import org.nareva.transport.EventLoops;
@@ -241,7 +241,9 @@ public final class JvmCommand {
   /** Allows the largest accepted CSV file for each busy site, and for one reload beside them. */
   public static long computeHeapSize(Role role, Settings settings, int nodeCount) {
     long heapSize = computeHeapSize(role, settings.dimension(), nodeCount);
-    if (role == Role.NATIONAL && settings.initialModelSha256() != null && SuppliedModel.usesDeltas(settings)) {
+    if (role == Role.NATIONAL
+        && settings.initialModelSha256() != null
+        && SuppliedModel.usesDeltas(settings)) {
       return nodeCount * NATIONAL_BASE_HEAP_SIZE; // Every vector is in a file.
     }
     if (role == Role.NATIONAL && settings.unit() == PrivacyUnit.PATIENT) {

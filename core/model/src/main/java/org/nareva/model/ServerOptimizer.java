@@ -1,22 +1,22 @@
 package org.nareva.model;
 
-import org.nareva.tensors.Safetensors;
-import org.nareva.tensors.FloatSource;
-import org.nareva.tensors.IntSource;
-import org.nareva.tensors.TensorFile;
-import java.util.Arrays;
-import java.io.OutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import org.nareva.records.FeatureMap;
 import org.nareva.tensors.Dimensions;
+import org.nareva.tensors.FloatSource;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.FrozenTensors;
+import org.nareva.tensors.IntSource;
 import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.MetadataNumbers;
+import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorFile;
 import org.nareva.tensors.TensorInfo;
 import org.nareva.tensors.TensorNames;
 
@@ -138,31 +138,39 @@ public final class ServerOptimizer {
    * Writes the state that {@link #applyStep} yields from an unthresholded one, in bounded memory.
    * The last three parameters are those of {@link Step}.
    */
-  public void writeNextState(OutputStream output, TensorFile previous, IntSource aggregate, double unit, double rosterWeight, double noiseStandardDeviation) throws IOException {
+  public void writeNextState(
+      OutputStream output,
+      TensorFile previous,
+      IntSource aggregate,
+      double unit,
+      double rosterWeight,
+      double noiseStandardDeviation)
+      throws IOException {
     double scale = serverRate * unit / rosterWeight;
     double noise = scale * noiseStandardDeviation;
     FrozenTensors frozen = FrozenTensors.parse(previous);
-    var sums = new FloatSource() {
-      @Override
-      public int getLength() {
-        return previous.getLength();
-      }
-
-      @Override
-      public void read(int start, float[] target, int offset, int count) throws IOException {
-        int[] integers = new int[count];
-        float[] trainableFlags = new float[count];
-        Arrays.fill(trainableFlags, 1);
-        frozen.clearValues(trainableFlags, start, count);
-        aggregate.read(start, integers, 0, count);
-        previous.read(start, target, offset, count);
-        for (int index = 0; index < count; index++) {
-          if (trainableFlags[index] != 0) {
-            target[offset + index] = (float) (target[offset + index] + scale * integers[index]);
+    var sums =
+        new FloatSource() {
+          @Override
+          public int getLength() {
+            return previous.getLength();
           }
-        }
-      }
-    };
+
+          @Override
+          public void read(int start, float[] target, int offset, int count) throws IOException {
+            int[] integers = new int[count];
+            float[] trainableFlags = new float[count];
+            Arrays.fill(trainableFlags, 1);
+            frozen.clearValues(trainableFlags, start, count);
+            aggregate.read(start, integers, 0, count);
+            previous.read(start, target, offset, count);
+            for (int index = 0; index < count; index++) {
+              if (trainableFlags[index] != 0) {
+                target[offset + index] = (float) (target[offset + index] + scale * integers[index]);
+              }
+            }
+          }
+        };
     double variance = MetadataNumbers.parseNonNegative(previous, NOISE_VARIANCE) + noise * noise;
     Safetensors.writeFloats(output, previous.layout(), createMetadata(previous, variance, 0), sums);
   }

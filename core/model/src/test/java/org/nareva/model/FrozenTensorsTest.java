@@ -1,20 +1,17 @@
 package org.nareva.model;
 
-import org.nareva.tensors.FrozenTensors;
-import org.nareva.tensors.IntSource;
-import org.nareva.tensors.TensorFile;
-import java.util.Arrays;
-import java.util.Random;
-import java.io.ByteArrayOutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,7 +21,10 @@ import org.nareva.model.copies.TrainingCopy;
 import org.nareva.tensors.FloatSink;
 import org.nareva.tensors.FloatSource;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.FrozenTensors;
+import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorFile;
 import org.nareva.tensors.TensorLayout;
 import org.nareva.tensors.TensorLayout.Tensor;
 import org.nareva.tensors.WeightDifference;
@@ -46,15 +46,23 @@ class FrozenTensorsTest {
 
   @Test
   void streamedStepHasTheBytesOfTheStepOnTheHeap(@TempDir Path directory) throws IOException {
-    var layout = new TensorLayout(List.of(new TensorLayout.Tensor("a", List.of(20_000)), new TensorLayout.Tensor("b", List.of(20_000))));
+    var layout =
+        new TensorLayout(
+            List.of(
+                new TensorLayout.Tensor("a", List.of(20_000)),
+                new TensorLayout.Tensor("b", List.of(20_000))));
     int[] aggregate = new Random(1).ints(40_000, -99, 99).toArray();
-    for (Map<String, String> metadata : List.of(Map.<String, String>of(), Map.of(FrozenTensors.METADATA_KEY, "[\"a\"]"))) {
+    for (Map<String, String> metadata :
+        List.of(Map.<String, String>of(), Map.of(FrozenTensors.METADATA_KEY, "[\"a\"]"))) {
       float[] values = new float[40_000];
       Arrays.fill(values, -0f);
-      FloatTensors state = ServerOptimizer.createInitial(new FloatTensors(layout, values, metadata)).optimizerState();
+      FloatTensors state =
+          ServerOptimizer.createInitial(new FloatTensors(layout, values, metadata))
+              .optimizerState();
       Path file = Files.write(directory.resolve("state"), encodeTensors(state));
       var optimizer = new ServerOptimizer(0.7);
-      Checkpoint expected = optimizer.applyStep(state, new ServerOptimizer.Step(aggregate, 40_000, 0.01, 9, 5));
+      Checkpoint expected =
+          optimizer.applyStep(state, new ServerOptimizer.Step(aggregate, 40_000, 0.01, 9, 5));
 
       var output = new ByteArrayOutputStream();
       try (TensorFile previous = TensorFile.open(file)) {

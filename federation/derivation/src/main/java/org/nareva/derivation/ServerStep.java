@@ -1,8 +1,7 @@
 package org.nareva.derivation;
 
-import org.nareva.tensors.TensorFile;
-import java.io.OutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import org.nareva.config.Optimizer;
@@ -27,6 +26,7 @@ import org.nareva.tensors.FloatSource;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorFile;
 import org.nareva.tensors.TensorInfo;
 
 /**
@@ -180,7 +180,14 @@ public final class ServerStep {
   /** Writes the next state of a supplied model's run in formats 2 to 4, which had no deltas. */
   public void writeUnthresholdedState(OutputStream output, Path previousState) throws IOException {
     try (TensorFile previous = TensorFile.open(previousState)) {
-      new ServerOptimizer(settings.serverRate()).writeNextState(output, previous, aggregate, getUnit(), rosterWeight, calibration.getStandardDeviation(siteCount));
+      new ServerOptimizer(settings.serverRate())
+          .writeNextState(
+              output,
+              previous,
+              aggregate,
+              getUnit(),
+              rosterWeight,
+              calibration.getStandardDeviation(siteCount));
     }
   }
 

@@ -1,14 +1,7 @@
 package org.nareva.site;
 
-import org.nareva.tensors.TensorFile;
-import org.nareva.model.ModelDescription;
-import org.nareva.model.ModelFile;
-import org.nareva.client.Blobs;
-import java.security.DigestOutputStream;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -16,16 +9,20 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.nareva.client.Blobs;
 import org.nareva.client.Upstream;
 import org.nareva.config.FileStamp;
 import org.nareva.documents.DeltaFile;
 import org.nareva.documents.Versions;
+import org.nareva.model.ModelDescription;
+import org.nareva.model.ModelFile;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
@@ -36,6 +33,7 @@ import org.nareva.site.storage.PlatformTask;
 import org.nareva.site.storage.SiteStorage;
 import org.nareva.storage.BlobId;
 import org.nareva.tensors.InvalidTensorFileException;
+import org.nareva.tensors.TensorFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -98,7 +96,9 @@ final class ModelCache {
         }
         BlobRef weights = Blobs.toRef(BlobId.of(digest.digest(), Files.size(temporary)));
         Files.move(temporary, getPath(weights), StandardCopyOption.ATOMIC_MOVE);
-        Files.write(directory.resolve(RECORD_FILE_NAME), Version.newBuilder().setWeights(weights).build().toByteArray());
+        Files.write(
+            directory.resolve(RECORD_FILE_NAME),
+            Version.newBuilder().setWeights(weights).build().toByteArray());
       }
     } catch (IOException failure) {
       LOGGER.warn("cannot copy {}, so it will be downloaded: {}", initialFile, failure.toString());

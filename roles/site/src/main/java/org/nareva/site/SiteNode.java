@@ -1,9 +1,6 @@
 package org.nareva.site;
 
-import org.nareva.model.ModelDescription;
-import org.nareva.config.Roster;
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -19,8 +16,10 @@ import org.nareva.config.NodeConfig;
 import org.nareva.config.Optimizer;
 import org.nareva.config.PrivacyUnit;
 import org.nareva.config.RecordsConfig;
+import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.config.Settings;
+import org.nareva.model.ModelDescription;
 import org.nareva.model.ModelFile;
 import org.nareva.model.Trainer;
 import org.nareva.model.hospital.ReadmissionTrainer;
@@ -115,7 +114,12 @@ public final class SiteNode implements AutoCloseable {
       var models = new ModelCache(directory);
       Roster roster = config.getRoster();
       if (roster.getSettings().initialModelSha256() != null) {
-        models.seedWeights(config.getInitialModelFile(), new ModelDescription(roster.getFederation(), ModelDescription.Privacy.PUBLIC, roster.getSettings().records()));
+        models.seedWeights(
+            config.getInitialModelFile(),
+            new ModelDescription(
+                roster.getFederation(),
+                ModelDescription.Privacy.PUBLIC,
+                roster.getSettings().records()));
       }
       var training = new Training(config, plan);
       Optional<SnapshotWatcher> snapshotWatcher =

@@ -1,7 +1,5 @@
 package org.nareva.site;
 
-import org.nareva.tensors.FloatTensors;
-import org.nareva.model.ModelDescription;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.nareva.client.Upstream;
 import org.nareva.documents.DeltaFile;
 import org.nareva.documents.HashedFile;
+import org.nareva.model.ModelDescription;
 import org.nareva.model.ModelFile;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
@@ -32,12 +31,14 @@ import org.nareva.protocol.v1.DeltaHeader;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Version;
 import org.nareva.tensors.DeltaCode;
+import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.Safetensors;
 
 @SuppressWarnings("NullAway.Init")
 class ModelCacheTest {
   private static final int DIMENSION = DeltaCode.BLOCK_LENGTH;
-  private static final ModelDescription DESCRIPTION = new ModelDescription("test", ModelDescription.Privacy.PUBLIC, null);
+  private static final ModelDescription DESCRIPTION =
+      new ModelDescription("test", ModelDescription.Privacy.PUBLIC, null);
 
   private final Map<BlobRef, byte[]> files = new HashMap<>();
   private final List<Version> versions = new ArrayList<>();
@@ -175,8 +176,7 @@ class ModelCacheTest {
             .setBaseWeights(versions.getLast().getWeights())
             .setBaseDelta(versions.getLast().getDelta())
             .setSafetensorsHeader(
-                ByteString.copyFrom(
-                    Safetensors.createFloatHeader(createTensors())))
+                ByteString.copyFrom(Safetensors.createFloatHeader(createTensors())))
             .build();
     Path file = directory.resolve("delta-" + versions.size());
     try (var output = new HashedFile(file)) {

@@ -1,11 +1,5 @@
 package org.nareva.aggregator.versions;
 
-import java.util.List;
-import org.nareva.model.ModelDescription.Privacy;
-import org.nareva.model.ModelFile;
-import org.nareva.model.ServerOptimizer;
-import org.nareva.derivation.ModelDescriptions;
-import org.nareva.derivation.SuppliedModel;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
@@ -14,6 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Future;
@@ -26,9 +21,14 @@ import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.client.Blobs;
 import org.nareva.config.Settings;
+import org.nareva.derivation.ModelDescriptions;
 import org.nareva.derivation.ServerStep;
+import org.nareva.derivation.SuppliedModel;
 import org.nareva.documents.RoundSpec;
 import org.nareva.model.Checkpoint;
+import org.nareva.model.ModelDescription.Privacy;
+import org.nareva.model.ModelFile;
+import org.nareva.model.ServerOptimizer;
 import org.nareva.model.copies.TrainingCopy;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.BlobRef;
@@ -150,7 +150,9 @@ final class DerivedFiles {
       deltaModels.copyFile(state, version, file, output);
       return;
     }
-    if (!file.equals(version.getAggregate()) && !version.hasTrainingCopy() && tryCopyUnthresholded(state, version, file, output)) {
+    if (!file.equals(version.getAggregate())
+        && !version.hasTrainingCopy()
+        && tryCopyUnthresholded(state, version, file, output)) {
       return;
     }
     RoundInputs inputs = RoundInputs.readFiles(replica, version);
@@ -176,17 +178,22 @@ final class DerivedFiles {
   }
 
   /** Replays a supplied model's version of formats 2 to 4, from file to file. */
-  private boolean tryCopyUnthresholded(GroupState state, Version version, BlobRef file, OutputStream output) throws IOException {
+  private boolean tryCopyUnthresholded(
+      GroupState state, Version version, BlobRef file, OutputStream output) throws IOException {
     Deque<Version> steps = new ArrayDeque<>(List.of(version));
     FileLease current = findBase(state, (int) version.getNumber() - 1, steps);
     try {
-      if (!SuppliedModel.usesDeltas(replica.getRoster().getSettings()) || !ServerOptimizer.isUnthresholded(TensorFile.readInfo(current.path()))) {
+      if (!SuppliedModel.usesDeltas(replica.getRoster().getSettings())
+          || !ServerOptimizer.isUnthresholded(TensorFile.readInfo(current.path()))) {
         return false;
       }
       for (Version step : steps) {
         FileLease previous = current;
         ServerStep serverStep = RoundInputs.readFiles(replica, step).createStep();
-        current = cache.storeFile(step.getOptimizerState(), (_, stream) -> serverStep.writeUnthresholdedState(stream, previous.path()));
+        current =
+            cache.storeFile(
+                step.getOptimizerState(),
+                (_, stream) -> serverStep.writeUnthresholdedState(stream, previous.path()));
         previous.close();
       }
       if (file.equals(version.getOptimizerState())) {
@@ -194,7 +201,10 @@ final class DerivedFiles {
         return true;
       }
       try (TensorFile sums = TensorFile.open(current.path())) {
-        ModelFile.writeCanonical(output, sums, ModelDescriptions.create(RoundInputs.readRoster(replica, version), Privacy.NOISED));
+        ModelFile.writeCanonical(
+            output,
+            sums,
+            ModelDescriptions.create(RoundInputs.readRoster(replica, version), Privacy.NOISED));
         return true;
       }
     } finally {
