@@ -58,6 +58,7 @@ public final class GroupTransitions {
     AssignmentTransitions.requireCurrent(tier, state.getRound(), command);
     GroupState next =
         RecoveryTransitions.updateControlRevision(state, applyKind(tier, state, command));
+    next = RoundTimings.update(state, next, command);
     return tier == Tier.NATIONAL ? PaidRounds.updateCount(state, next, command) : next;
   }
 
