@@ -55,6 +55,17 @@ SHA-256 runs at 1.2 GB/s here and is serial, and readers check the weights with 
 
 In round 1 the last download ended at 5.1 s, and at 0.9 s once sites started from their own `initial.safetensors`.
 
+Commands at 110,000,000 values, on loopback at a load of about 95, with `-Xmx128m`:
+
+| Command | Time | Peak resident memory |
+| --- | --- | --- |
+| `model get` | 6.1 to 7.2 s, with the JVM's start. A profile shows 0.5 s of hashing; the rest of its 12 s of CPU time was not attributed. | 229 MB |
+| `model publish` | 10.7 s | 203 MB |
+| Python's `save_weights` | 1.5 s at the national tier, and 2.4 s as a region's first reader | 52 MB |
+| Python's `load_weights` | 1.4 and 2.0 s | 908 MB: the arrays, and the mapped file |
+
+A run of 0.4.3 from a supplied model continued with deltas after the upgrade and the deletion of its caches. Its old versions replayed with the same bytes, and `audit` verified the whole history. That was by hand; no test has such a fixture.
+
 ## What failed
 
 - Sites first fetched the delta as readers, through the region's cache. The region then downloaded it again for the round. Now it stores the file first, and announces the version afterwards.
