@@ -25,3 +25,8 @@ One run in headless Chromium, with real nodes on 3 shared cores: 1,400 sites, 36
 | The serving replica paused | The notice and its links appeared after 3.9 s. |
 | The browser closed | The replica closed 57 descriptors within 16 s. |
 | A width of 360 pixels; the Tab key | No horizontal scrolling. The download, the search and both buttons worked or took the focus. |
+
+## What a round waited for
+
+Each group records its steps and its last child in its replicated state, from the times that its commands already carry. `status` joins the national record with that of the last region.
+Timers in the leader's memory were rejected: they would lose the rounds with a failover, which are the slow ones. Of several omitted sites the record names the one that got furthest, which need not have fallen silent last.

@@ -93,3 +93,41 @@ factor of 3 in three consecutive checks, and it did not fire in the two most loa
 and all four rounds are saved with every site. Its calls fail at once; silently dropped packets are not tested.
 
 The national leader now asks each key holder for its status about every 4 s. As a side effect, those connections exist before the first round.
+
+## Collapse with 5,004 sites
+
+All figures are single runs of `overload.json` on 14 cores of an otherwise idle 32-core AMD EPYC virtual machine with a disk, unless stated. The changes were not timed apart.
+
+On `af6766a8`, half of that workload on 7 shared cores had delivered 382 of 2,502 releases after a minute. The sites had reset 2,945 connections, and their CPU went to control messages:
+
+| Cause | Change |
+| --- | --- |
+| A commit that took 10 s was reported as `NOT_LEADER`. The site searched for the leader, and its retry was committed again. | A proposal waits until its term ends. The caller gets `BUSY` after 10 s, and its retry joins the pending command. |
+| `GroupCommit` sent a further batch every 20 ms. | 4 batches in flight, and 8,192 waiting items |
+| A call that had waited 0.7 s probed every replica 5 times a second. | The interval is a fifth of the wait, and a leader that answers slowly gets a pause. |
+| A denied grant was requested again after 100 to 200 ms, and an expired one at once. | Half of the time since the first request, with jitter, up to 50 ms for each site of the region |
+| 20,000 heartbeats a second. Between cold JVMs that share cores, each costs both ends about 1 ms, estimated from the profiles. | The leader sets a minimum interval. |
+| A starved server looked like a dead connection after 3 s. | The timeout follows the longest recent silence that ended in an answer. |
+| `bench` shuffled a region at each check for a new report: 15% of the sites' CPU. | It keeps the result. |
+
+| Rule for the heartbeats | Result |
+| --- | --- |
+| Lengthen the interval while a quarter of the heartbeats are late | No round ended within 110 s, and 6,760 connections were reset. Probably a standing queue delays every heartbeat equally, so that none looks late. |
+| 50 ms for each awaited site, up to 3 s and a third of the round's age, and only in a round | 42 sites had paid after 50 s. Heartbeats were still the largest item. |
+| Also between rounds, from the opening on, and up to 8 s; with the longer backoff | Chosen. Three rounds took 249 s together, about 120, 65 and 60 s, each with all 5,004 sites. |
+| Lengthen it at the site, by the delay of its acknowledgements | Rejected on paper: a straggler's own upload delays them, and its dropout would then lengthen the round. |
+
+That misses the target of 30 s, and the throughput at four times the capacity was not measured. The machine stays saturated, and most denials say that the region's lease has expired: a lease lasts 1.8 s,
+and must pass four starved processes. Few sites pay until most have built their releases; in the first 30 s of round 1, 123 did. Those rounds have no profile yet. The next things to try are a grant that the region
+pushes on the subscription when its lease returns, and a renewal without a further commit.
+
+The start of those sites takes 130 to 220 s. In its profile, compilation and each process's warm-up cost far more than the key holders' answers about the spends.
+
+## The national leader with 300 regions
+
+From reading the code, and from a profile of `main.json`; `all-hospitals.json` was not run.
+
+- Each evaluation of the policy sorted all regions once for each region. The lease and the margin are now computed once.
+- Each command copied the map of all sites' headers twice, 6% of the national CPU with 1,400 sites. The map is now a message of its own, which unchanged states share.
+- The limits on uploads and downloads follow the number of regions.
+- The versions stay in `GroupState`. A record has about 500 bytes, and commands share the list. The shares still pass through the leader.
