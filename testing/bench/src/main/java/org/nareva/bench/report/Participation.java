@@ -52,8 +52,7 @@ final class Participation {
       switch (entry.event()) {
         case HistoryEvent.FaultStarted fault when fleetTargets.contains(fault.nodes()) ->
             fault.nodes().forEach(site -> outageStartsBySite.put(site, fault.round()));
-        case HistoryEvent.FaultEnded fault when fleetTargets.contains(fault.nodes()) ->
-            {
+        case HistoryEvent.FaultEnded fault when fleetTargets.contains(fault.nodes()) -> {
           // A killed site may still be starting when the next round opens.
           long lastRound = fault.round() + (fault.action().equals("kill") ? 1 : 0);
           fault.nodes().forEach(site -> outageEndsBySite.put(site, lastRound));
