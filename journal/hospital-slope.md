@@ -1,5 +1,7 @@
 # The hospital unit's calibration slope
 
+The slope search was [replaced](hospital-ranges-and-gain.md) before any release.
+
 ## Problem
 
 At 48 sites, epsilon 3 and 20 rounds, the last version's slope was 1.3 to 10: high risks were understated, and low ones overstated.

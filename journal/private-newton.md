@@ -40,4 +40,20 @@ It was reverted. A line search on the summed loss might give both.
 
 I expected a site of 2,000,000 patients to fit the range, since a gradient is small near the optimum. The Hessian is not: with one category its norm is 586,000.
 
-The hospital unit still has the old features and optimizer.
+The hospital unit has [its own step](hospital-ranges-and-gain.md), with the same curves.
+
+## The separable table, and Diabetes 130
+
+The guess above was half of the cause. The other half was the floor under each curvature, half of what the histograms suggest. A separable table's true curvature is below that, so the floor acted as a large ridge on the
+one direction that had to grow. Measured with the product's trainer and step and Gaussian noise, on 4 to 8 seeds:
+
+| Change | `nearly_separable`, slope | Diabetes 130, mean AUC |
+| --- | --- | --- |
+| None | 1.50 | 0.6756 |
+| The floor is at most 3 noise deviations above the measured curvature | 1.29 | 0.6757 |
+| And while the total curvature drifts by over 3%, the means count as 2 steps. Unlike a restart, that is never less damped than an ordinary third step. | 1.04 | |
+| And a Cauchy prior instead of a Student prior with 3 degrees of freedom | | 0.6765 |
+| And rounds weighted by the root of their number, since drift now has its own rule | 1.03 to 1.08 | 0.6764, against 0.6754 on the same 4 seeds |
+
+Five other tables changed by under 0.0003, and `many_panels --rows 20000` from 0.700 to 0.699 with a slope of 1.09 instead of 1.15. These constants were chosen on Diabetes 130's held-out records.
+A clip norm of 0.7 times the present one gained 0.0009, but lowered the mean risk to 0.88 of the rate. Other whitening, degree scales and fewer histogram rounds gained nothing.

@@ -18,8 +18,8 @@ class CalibrationForecastTest {
 
   @Test
   void initIsSilentWhereTheTargetIsReachable() throws IOException {
-    assertNoWarning(36, "");
-    assertNoWarning(36, "privacy.planned_rounds = 10");
+    assertNoWarning(48, "");
+    assertNoWarning(48, "privacy.planned_rounds = 10");
   }
 
   @Test

@@ -52,7 +52,8 @@ class CommandsTest {
     writeModel(
         "model",
         new ReadmissionTrainer(
-                new CsvRecords(csv, settings.records(), 1000),
+                new CsvRecords(csv, settings.records(), settings.createTrainingMap()),
+                settings.records(),
                 settings.training(),
                 settings::clipNorm)
             .computeUpdate(new float[1000], 1));

@@ -137,6 +137,9 @@ class TrainingTest {
 
   private static Trainer createTrainer(int recordCount) {
     return new ReadmissionTrainer(
-        new SyntheticRecords(0, 0, recordCount, DIMENSION), TrainingSettings.DEFAULT, () -> 0.3);
+        new SyntheticRecords(0, 0, recordCount, DIMENSION),
+        null,
+        TrainingSettings.DEFAULT,
+        () -> 0.3);
   }
 }

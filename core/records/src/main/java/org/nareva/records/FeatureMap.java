@@ -1,5 +1,6 @@
 package org.nareva.records;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -239,6 +240,21 @@ public final class FeatureMap {
   public RecordSource convertSource(RecordSource raw) {
     return raw.transformRecords(
         dimension, (record, target) -> convertRecord(record, index -> index, target));
+  }
+
+  /** As {@link #convertSource}, in the order of {@code raw}. Takes one pass over it. */
+  public CompactRecords convertCompact(CompactRecords raw) throws IOException {
+    int[] indices = raw.indices();
+    return CompactRecords.create(
+        consumer -> {
+          var target = new EncodedRecord(dimension);
+          raw.scan()
+              .forEach(
+                  record -> {
+                    convertRecord(record, slot -> indices[slot], target);
+                    consumer.accept(target);
+                  });
+        });
   }
 
   private int mapCode(int hashedIndex) {

@@ -75,7 +75,9 @@ public final class SimulatedRun {
     Collections.shuffle(sites, random);
     double[] sum = new double[settings.dimension()];
     for (RecordSource records : sites.subList(0, participation.trainedCount())) {
-      var trainer = new ReadmissionTrainer(records, settings.training(), settings::clipNorm);
+      var trainer =
+          new ReadmissionTrainer(
+              records, settings.records(), settings.training(), settings::clipNorm);
       addClippedUpdate(sum, trainer.computeUpdate(model, round, TimeBudget.createUnlimited()));
     }
     int listedCount = participation.listedCount();

@@ -22,6 +22,7 @@ import org.nareva.model.hospital.RiskCalibration;
 import org.nareva.privacy.Calibration;
 import org.nareva.records.CsvRecords;
 import org.nareva.records.EncodedRecords;
+import org.nareva.records.FeatureMap;
 import org.nareva.records.RecordSource;
 import org.nareva.records.synthetic.SyntheticRecords;
 import picocli.CommandLine;
@@ -159,7 +160,10 @@ public final class SimulationMain implements Callable<Integer> {
             new Participation(listedCount, trainedCount));
         if (evaluatesEveryVersion || round == roundCount) {
           Evaluation.Report report =
-              Evaluation.createReport(run.getWeights().values(), scenario.heldOut());
+              Evaluation.createReport(
+                  run.getWeights().values(),
+                  FeatureMap.fromModel(run.getWeights(), scenario.settings().records())
+                      .convertSource(scenario.heldOut()));
           spec.commandLine()
               .getOut()
               .printf(
@@ -203,7 +207,7 @@ public final class SimulationMain implements Callable<Integer> {
       case RecordsConfig.Csv(Path path) ->
           EncodedRecords.encodeFile(
               new CsvRecords(
-                  path, Objects.requireNonNull(settings.records()), settings.dimension()),
+                  path, Objects.requireNonNull(settings.records()), settings.createTrainingMap()),
               Path.of(System.getProperty("java.io.tmpdir")));
     };
   }

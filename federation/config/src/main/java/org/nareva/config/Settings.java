@@ -10,7 +10,7 @@ import org.nareva.model.Checkpoint;
 import org.nareva.model.ModelDescription;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.TrainingSettings;
-import org.nareva.model.hospital.CalibratedOptimizer;
+import org.nareva.model.hospital.HospitalOptimizer;
 import org.nareva.privacy.Budget;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.SumRange;
@@ -168,12 +168,12 @@ public record Settings(
   public Checkpoint createBuiltInModel() {
     return switch (optimizer) {
       case AVERAGING, NEWTON -> ServerOptimizer.createInitial(dimension);
-      case CALIBRATED -> CalibratedOptimizer.createInitial(dimension);
+      case CALIBRATED -> createHospitalOptimizer().createInitial();
     };
   }
 
-  public CalibratedOptimizer createCalibratedOptimizer(long plannedRounds) {
-    return new CalibratedOptimizer(dimension, serverRate, clipNorm, plannedRounds, records);
+  public HospitalOptimizer createHospitalOptimizer() {
+    return new HospitalOptimizer(dimension, serverRate, clipNorm, budget.plannedRounds(), records);
   }
 
   /** Returns the number of rounds that the budget and max_rounds allow. */
@@ -191,18 +191,13 @@ public record Settings(
 
   /** Returns the map with which the built-in trainer reads records. */
   public FeatureMap createTrainingMap() {
-    return unit == PrivacyUnit.PATIENT
-        ? FeatureMap.createRaw(dimension, records)
-        : FeatureMap.createLogarithmic(dimension, records);
+    return FeatureMap.createRaw(dimension, records);
   }
 
   /** Requires that {@code model} may become a version under these settings. */
   public void requirePublishable(TensorInfo model) throws InvalidTensorFileException {
     ModelDescription.requirePublishable(model, records);
-    if (FeatureMap.fromModel(model, records).hasKnots() && unit != PrivacyUnit.PATIENT) {
-      throw new InvalidTensorFileException(
-          "the model was trained under the patient unit, whose features the hospital unit lacks");
-    }
+    var _ = FeatureMap.fromModel(model, records);
   }
 
   /**

@@ -9,7 +9,7 @@ import org.nareva.config.Member;
 import org.nareva.config.Optimizer;
 import org.nareva.config.Roster;
 import org.nareva.config.Settings;
-import org.nareva.model.hospital.RiskCalibration;
+import org.nareva.model.hospital.HospitalOptimizer;
 import org.nareva.privacy.Budget;
 import org.nareva.privacy.Calibration;
 
@@ -55,17 +55,14 @@ public record CalibrationForecast(Settings settings, int siteCount, double meanW
     }
     double noiseDeviation =
         privacy.getStandardDeviation(sites) * privacy.getUnit() / (sites * meanWeight);
-    return settings
-            .createCalibratedOptimizer(budget.plannedRounds())
-            .forecastCalibration(roundCount, noiseDeviation)
-        != RiskCalibration.UNRELIABLE;
+    return HospitalOptimizer.hasLowNoise(roundCount, noiseDeviation);
   }
 
   private String formatWarning() {
     List<String> changes = listSufficientChanges();
     return "Warning: with %d sites and this budget, the privacy noise is too high for calibrated risks.%n"
             .formatted(siteCount)
-        + "The last version's mean predicted risk may be off by over 25%, or its Brier score worse than a constant's."
+        + "The last version's mean predicted risk may be off by over 15%, and its calibration slope by over 25%."
         + System.lineSeparator()
         + (changes.isEmpty()
             ? "Add sites, raise privacy.epsilon, and let all of at least 10 privacy.planned_rounds run."

@@ -14,6 +14,7 @@ import org.nareva.model.ModelDescription;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.hospital.CalibratedOptimizer;
 import org.nareva.model.hospital.CalibratedOptimizer.Turnout;
+import org.nareva.model.hospital.HospitalOptimizer;
 import org.nareva.model.hospital.RiskCalibration;
 import org.nareva.model.nesterov.NesterovOptimizer;
 import org.nareva.model.patient.NewtonOptimizer;
@@ -217,15 +218,20 @@ public final class ServerStep {
           settings.records(),
           mechanism);
     }
+    if (HospitalOptimizer.ownsState(previousState)) {
+      return settings.createHospitalOptimizer().applyStep(previousState, step, turnout);
+    }
     if (!CalibratedOptimizer.ownsState(previousState)) {
       return new ServerOptimizer(settings.serverRate()).applyStep(previousState, step);
     }
-    CalibratedOptimizer optimizer =
-        settings.createCalibratedOptimizer(settings.budget().plannedRounds());
-    if (mechanism == RoundSpec.HOSPITAL_MECHANISM) {
-      return optimizer.applyStep(previousState, step, turnout);
-    }
-    Checkpoint next = optimizer.replayStep(previousState, step, turnout);
+    Checkpoint next =
+        new CalibratedOptimizer(
+                settings.dimension(),
+                settings.serverRate(),
+                settings.clipNorm(),
+                settings.budget().plannedRounds(),
+                settings.records())
+            .applyStep(previousState, step, turnout);
     return mechanism == RoundSpec.FORMAT_2_MECHANISM
         ? RiskCalibration.applyMechanism2Label(next)
         : next;

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.function.Predicate;
+import org.nareva.config.Optimizer;
 import org.nareva.config.Roster;
 import org.nareva.config.Settings;
 import org.nareva.model.Checkpoint;
@@ -15,6 +16,7 @@ import org.nareva.model.ModelDescription.Privacy;
 import org.nareva.model.ModelFile;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.copies.TrainingCopy;
+import org.nareva.model.hospital.CalibratedOptimizer;
 import org.nareva.model.hospital.RiskCalibration;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Version;
@@ -39,7 +41,10 @@ public final class VersionModels {
     Settings settings = roster.getSettings();
     String expectedHash = settings.initialModelSha256();
     if (expectedHash == null) {
-      return matchesCheckpoint(version, roster, settings.createBuiltInModel(), Privacy.PUBLIC);
+      // Formats 2 to 4 had another version 0, which their records do not name.
+      return matchesCheckpoint(version, roster, settings.createBuiltInModel(), Privacy.PUBLIC)
+          || (settings.optimizer() == Optimizer.CALIBRATED
+              && matchesCheckpoint(version, roster, CalibratedOptimizer.createInitial(settings.dimension()), Privacy.PUBLIC));
     }
     // A roster names an initial model by its hash without a description.
     return matchesSuppliedModel(

@@ -1,5 +1,7 @@
 package org.nareva.derivation;
 
+import org.nareva.model.hospital.CalibratedOptimizer;
+import org.nareva.records.RecordSchema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -49,18 +51,18 @@ class ReplayDeterminismTest {
   private static final int DIMENSION = 70_001;
   private static final int ROUND_COUNT = 4;
   private static final List<String> EXPECTED_CHECKSUMS =
-      List.of("AVERAGING 057718ad", "CALIBRATED 9afacba4", "NESTEROV d1a32d26", "NEWTON ceabe43c");
+      List.of("AVERAGING 057718ad", "CALIBRATED 9afacba4", "NESTEROV d1a32d26", "NEWTON e2528e43", "HOSPITAL de500a46");
 
-  /** NESTEROV stands for the rounds of mechanism 4 under the patient unit. */
+  /** NESTEROV and CALIBRATED stand for the steps of format 4, under either unit. */
   private static final List<String> STEP_NAMES =
-      List.of("AVERAGING", "CALIBRATED", "NESTEROV", "NEWTON");
+      List.of("AVERAGING", "CALIBRATED", "NESTEROV", "NEWTON", "HOSPITAL");
 
   @TempDir static Path directory;
 
   @BeforeAll
   static void writeInputs() throws IOException {
     for (String name : STEP_NAMES) {
-      Optimizer optimizer = name.equals("NESTEROV") ? Optimizer.NEWTON : Optimizer.valueOf(name);
+      Optimizer optimizer = switch (name) { case "NESTEROV" -> Optimizer.NEWTON; case "HOSPITAL" -> Optimizer.CALIBRATED; default -> Optimizer.valueOf(name); };
       PrivacyUnit unit = optimizer == Optimizer.NEWTON ? PrivacyUnit.PATIENT : PrivacyUnit.HOSPITAL;
       var settings =
           new Settings(
@@ -72,7 +74,9 @@ class ReplayDeterminismTest {
               0.25,
               optimizer,
               TrainingSettings.DEFAULT,
-              null,
+              name.equals("HOSPITAL")
+                  ? RecordSchema.create("label", null, null, List.of(), List.of("x"), null)
+                  : null,
               Schedule.DEFAULT,
               null,
               unit,
@@ -156,7 +160,10 @@ class ReplayDeterminismTest {
       Path path = Path.of(arguments[0], name);
       Roster roster = new FederationDirectory(path).loadOperator().getRoster();
       var output = new CheckedOutputStream(OutputStream.nullOutputStream(), new CRC32());
-      Checkpoint checkpoint = roster.getSettings().createBuiltInModel();
+      Checkpoint checkpoint =
+          name.equals("CALIBRATED")
+              ? CalibratedOptimizer.createInitial(DIMENSION)
+              : roster.getSettings().createBuiltInModel();
       for (int round = 1; round <= ROUND_COUNT; round++) {
         RoundSpec spec =
             RoundSpec.verify(

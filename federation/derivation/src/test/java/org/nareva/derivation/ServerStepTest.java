@@ -1,5 +1,6 @@
 package org.nareva.derivation;
 
+import org.nareva.model.hospital.SlopeQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -85,9 +86,12 @@ class ServerStepTest {
     int[] aggregate = new int[Release.getLength(DIMENSION)];
     for (int failureCount : new int[] {0, SITE_COUNT}) {
       aggregate[DIMENSION] = (int) (failureCount / calibration.getUnit());
-      Checkpoint next =
-          ServerStep.createUnweighted(settings, calibration, aggregate, SITE_COUNT, 5)
-              .apply(settings.createBuiltInModel().optimizerState());
+      Checkpoint next = settings.createBuiltInModel();
+      for (int remainingRounds = 4; remainingRounds >= 0; remainingRounds--) {
+        next =
+            ServerStep.createUnweighted(settings, calibration, aggregate, SITE_COUNT, remainingRounds)
+                .apply(next.optimizerState());
+      }
 
       assertThat(RiskCalibration.fromWeights(next.weights()))
           .isEqualTo(failureCount == 0 ? RiskCalibration.UNCALIBRATED : RiskCalibration.UNRELIABLE);
@@ -109,10 +113,16 @@ class ServerStepTest {
                   site ->
                       Header.newBuilder().setSiteId(site.id()).setTotalSpent(totalSpent).build())
               .toList();
-      Checkpoint next =
-          ServerStep.create(roster, spec, IntSource.wrap(new int[spec.getPaddedLength()]), headers)
-              .apply(roster.getSettings().createBuiltInModel().optimizerState());
-      areFinal.add(InterceptQuery.findIn(next.weights()).orElseThrow().share() == 1);
+      Checkpoint next = roster.getSettings().createBuiltInModel();
+      for (int step = 0; step < 2; step++) {
+        next =
+            ServerStep.create(roster, spec, IntSource.wrap(new int[spec.getPaddedLength()]), headers)
+                .apply(next.optimizerState());
+      }
+      areFinal.add(
+          InterceptQuery.findIn(next.weights()).orElseThrow().share()
+                  + SlopeQuery.findIn(next.weights()).orElseThrow().share()
+              == 1);
     }
     assertThat(areFinal).containsExactly(false, true);
   }

@@ -206,7 +206,10 @@ public final class SiteNode implements AutoCloseable {
               + " needs a [trainer] table");
     }
     return new ReadmissionTrainer(
-        records, settings.training(), () -> config.getRoster().getSettings().clipNorm());
+        records,
+        settings.records(),
+        settings.training(),
+        () -> config.getRoster().getSettings().clipNorm());
   }
 
   /**

@@ -28,6 +28,7 @@ import org.nareva.model.ServerOptimizer;
 import org.nareva.model.evaluation.CalibrationLine;
 import org.nareva.model.evaluation.Evaluation;
 import org.nareva.model.fitting.ReferenceModel;
+import org.nareva.model.hospital.UpdateLayout;
 import org.nareva.model.patient.RoundLayout;
 import org.nareva.privacy.Calibration;
 import org.nareva.records.CsvRecords;
@@ -175,7 +176,7 @@ final class SimulateCommand implements Callable<Integer> {
     int minDimension =
         settings.unit() == PrivacyUnit.PATIENT
             ? RoundLayout.computeFullDimension(settings.records())
-            : 1;
+            : UpdateLayout.computeFullDimension(settings.records());
     return settings.withDimension(
         Math.min(Math.max(maxDimension, minDimension), settings.dimension()));
   }

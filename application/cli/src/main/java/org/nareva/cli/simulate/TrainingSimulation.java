@@ -111,7 +111,8 @@ final class TrainingSimulation {
         return;
       }
       float[] update =
-          new ReadmissionTrainer(site.records(), settings.training(), settings::clipNorm)
+          new ReadmissionTrainer(
+                  site.records(), settings.records(), settings.training(), settings::clipNorm)
               .computeUpdate(model, round, TimeBudget.createUnlimited());
       int[] rounded = new int[sum.length()];
       Release.roundUpdate(

@@ -26,14 +26,14 @@ class RiskCalibrationTest {
   @Test
   void everyVersionWarnsItsReadersUntilItIsRecalibrated(@TempDir Path directory) throws Exception {
     Path csv = writeRecords(directory);
-    FederationFile file = createFile(directory, csv, 100, 4);
+    FederationFile file = createFile(directory, csv, 100, 6);
     Path nodes = directory.resolve("federation");
     Path model = directory.resolve("model");
     try (var federation = new InProcessFederation(Provisioner.create(file, nodes))) {
       federation.usesBuiltInTrainer = true;
       federation.startNodes();
       federation.resumeTraining();
-      federation.awaitRoundEnd(4);
+      federation.awaitRoundEnd(6);
 
       CommandResult last = runCommand("model", "evaluate", nodes, csv, "--json");
       JsonNode report = last.parseJson();
@@ -65,7 +65,7 @@ class RiskCalibrationTest {
       assertThat(runCommand("model", "predict", nodes, csv, "--model", model).err())
           .contains(WARNING);
       try (ModelReader reader = Readers.openReader(federation, "national-0")) {
-        assertThat(reader.getVersion(4).version().getRiskCalibration()).isEqualTo("uncalibrated");
+        assertThat(reader.getVersion(6).version().getRiskCalibration()).isEqualTo("uncalibrated");
         JsonNode description = reader.getUnverifiedDescription(reader.getLatestVersion());
         assertThat(description.path("risk_calibration").asString()).isEqualTo("unreliable");
       }
@@ -76,7 +76,7 @@ class RiskCalibrationTest {
   }
 
   @Test
-  void lastRoundsCorrectTheSlopeAndPassTheAudit(@TempDir Path directory) throws Exception {
+  void earlyAndLastVersionsHaveACalibratedSlopeAndPassTheAudit(@TempDir Path directory) throws Exception {
     Path csv = writeRecords(directory);
     Path nodes = directory.resolve("federation");
     Path model = directory.resolve("model");
@@ -88,7 +88,8 @@ class RiskCalibrationTest {
       federation.awaitRoundEnd(20);
 
       assertThat(runCommand("model", "get", nodes, "--version=13", "-o", model).status()).isZero();
-      assertThat(SlopeQuery.findIn(Safetensors.readFloats(model))).isPresent();
+      assertThat(runCommand("model", "evaluate", nodes, csv, "--model", model).out())
+          .containsPattern("Calibration slope (0.9|1.0)");
       assertThat(runCommand("model", "evaluate", nodes, csv).out())
           .containsPattern("Calibration slope (0.9|1.0)");
       CommandResult audit =

@@ -7,9 +7,8 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
+import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.nareva.model.ModelFile;
@@ -21,15 +20,15 @@ import org.nareva.tensors.InvalidTensorFileException;
 /**
  * The lossless training copy of a sparse model with knots.
  *
- * <p>After the magic, in big-endian order: the dimension; for each of {@link #METADATA_KEYS} its
- * size and UTF-8 text, or 0; and each nonzero weight as an unsigned 16-bit distance from the
- * previous index and an F32. The first distance is from index 0. A weight of 0 only advances.
+ * <p>After the magic, in big-endian order: the dimension; the {@link CopyMetadata}; and each
+ * nonzero weight as an unsigned 16-bit distance from the previous index and an F32. The first
+ * distance is from index 0. A weight of 0 only advances.
  */
 final class ExactCopy {
   static final String MAGIC = "NRVEXCT1";
 
-  private static final List<String> METADATA_KEYS =
-      List.of(FeatureMap.METADATA_KEY, FeatureEncoding.METADATA_KEY);
+  private static final CopyMetadata METADATA =
+      new CopyMetadata(List.of(FeatureMap.METADATA_KEY, FeatureEncoding.METADATA_KEY));
 
   private ExactCopy() {}
 
@@ -39,11 +38,7 @@ final class ExactCopy {
     try (var output = new DataOutputStream(bytes)) {
       output.writeBytes(MAGIC);
       output.writeInt(weights.length);
-      for (String key : METADATA_KEYS) {
-        byte[] text = model.metadata().getOrDefault(key, "").getBytes(StandardCharsets.UTF_8);
-        output.writeInt(text.length);
-        output.write(text);
-      }
+      output.write(METADATA.encodeEntries(model));
       for (int index = 0, previousIndex = 0; index < weights.length; index++) {
         if (weights[index] != 0 || index - previousIndex == Character.MAX_VALUE) {
           output.writeChar(index - previousIndex);
@@ -59,20 +54,13 @@ final class ExactCopy {
 
   /** Reads what follows the magic, and overwrites all of {@code weights}. */
   static FloatTensors readModel(InputStream stream, float[] weights) throws IOException {
+    int dimension =
+        TrainingCopy.readBytes(stream, Integer.BYTES).order(ByteOrder.BIG_ENDIAN).getInt();
+    TrainingCopy.requireValid(dimension == weights.length, "dimension");
+    Map<String, String> metadata = METADATA.readEntries(stream);
     ByteBuffer input = ByteBuffer.wrap(stream.readAllBytes());
-    Map<String, String> metadata = new HashMap<>();
     Arrays.fill(weights, 0);
     try {
-      TrainingCopy.requireValid(input.getInt() == weights.length, "dimension");
-      for (String key : METADATA_KEYS) {
-        int size = input.getInt();
-        TrainingCopy.requireValid(size >= 0 && size <= input.remaining(), key);
-        if (size > 0) {
-          metadata.put(
-              key, new String(input.array(), input.position(), size, StandardCharsets.UTF_8));
-          input.position(input.position() + size);
-        }
-      }
       for (int index = 0; input.hasRemaining(); ) {
         index += input.getChar();
         TrainingCopy.requireValid(index < weights.length, "index");

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import org.nareva.model.ModelFile;
 import org.nareva.model.hospital.InterceptQuery;
-import org.nareva.model.hospital.SlopeQuery;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.InvalidTensorFileException;
 
@@ -21,10 +20,10 @@ import org.nareva.tensors.InvalidTensorFileException;
  * Format 2 of the {@link TrainingCopy}.
  *
  * <p>Little-endian: 8 magic bytes; the dimension as I32; the quantization step as F32; the {@link
- * InterceptQuery}'s share and scale as F64, or zero and a {@link SlopeQuery}'s candidate, or two
- * zeros; the number of exact values as I32; the exact values as F32; and a {@link HuffmanEncoder}
- * stream with a 4-bit code for each weight, low bits first. A code is a multiple of the step from
- * -7 to 7 in two's complement, or -8 for the next exact value.
+ * InterceptQuery}'s share and scale as F64, or two zeros; the number of exact values as I32; the
+ * exact values as F32; and a {@link HuffmanEncoder} stream with a 4-bit code for each weight, low
+ * bits first. A code is a multiple of the step from -7 to 7 in two's complement, or -8 for the next
+ * exact value.
  */
 final class QuantizedCopy {
   static final String MAGIC = "NAREVAC2";
@@ -56,9 +55,7 @@ final class QuantizedCopy {
           (byte) ((codes[index / 2] & ~(CODE_MASK << shift)) | (EXACT_CODE << shift));
     }
     byte[] compressed = HuffmanEncoder.encodeBytes(codes);
-    Optional<SlopeQuery> slopeQuery = SlopeQuery.findIn(model);
-    Optional<InterceptQuery> query =
-        slopeQuery.isPresent() ? Optional.empty() : InterceptQuery.findIn(model);
+    Optional<InterceptQuery> query = InterceptQuery.findIn(model);
     int exactCount = isExact.cardinality();
     ByteBuffer output =
         ByteBuffer.allocate(
@@ -68,11 +65,7 @@ final class QuantizedCopy {
             .putInt(weights.length)
             .putFloat(step)
             .putDouble(query.map(InterceptQuery::share).orElse(0.0))
-            .putDouble(
-                query
-                    .map(InterceptQuery::scale)
-                    .or(() -> slopeQuery.map(SlopeQuery::candidate))
-                    .orElse(0.0))
+            .putDouble(query.map(InterceptQuery::scale).orElse(0.0))
             .putInt(exactCount);
     isExact.stream().forEach(index -> output.putFloat(weights[index]));
     return output.put(compressed).array();
@@ -87,9 +80,9 @@ final class QuantizedCopy {
     double share = header.getDouble();
     double scale = header.getDouble();
     Map<String, String> metadata =
-        share != 0
-            ? InterceptQuery.createFromStored(share, scale).toMetadata()
-            : scale != 0 ? SlopeQuery.createFromStored(scale).toMetadata() : Map.of();
+        share == 0 && scale == 0
+            ? Map.of()
+            : InterceptQuery.createFromStored(share, scale).toMetadata();
     int exactCount = header.getInt();
     requireValid(exactCount >= 0 && exactCount <= weights.length, "exact value count");
     long streamSize = size - HEADER_SIZE - (long) Float.BYTES * exactCount;

@@ -10,12 +10,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.ModelDescription;
 import org.nareva.model.ModelFile;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.hospital.CalibratedOptimizer;
+import org.nareva.model.hospital.HospitalOptimizer;
 import org.nareva.model.hospital.InterceptQuery;
 import org.nareva.model.hospital.SlopeQuery;
 import org.nareva.model.nesterov.FeatureStatistics;
@@ -29,9 +31,9 @@ import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.Safetensors;
 
 /**
- * The compact form in which sites download a sparse readmission model: a {@link QuantizedCopy}, or
- * an {@link ExactCopy} under the patient unit. Stored versions also have a {@link SparseCopy} or a
- * {@link BitmapCopy}.
+ * The compact form in which sites download a sparse readmission model: a {@link KnotCopy}, or an
+ * {@link ExactCopy} under the patient unit. Other runs have a {@link QuantizedCopy}, and stored
+ * versions also a {@link SparseCopy} or a {@link BitmapCopy}.
  *
  * <p>Rounding errors do not accumulate: a site releases a difference, which the server step adds to
  * its own unrounded state.
@@ -57,7 +59,9 @@ public final class TrainingCopy {
    */
   public static Optional<byte[]> encode(Checkpoint checkpoint) throws InvalidTensorFileException {
     FloatTensors model = checkpoint.weights();
-    if (FeatureMap.hasKnots(model) || NewtonOptimizer.ownsState(checkpoint.optimizerState())) {
+    boolean isHospitalStep = HospitalOptimizer.ownsState(checkpoint.optimizerState());
+    if ((FeatureMap.hasKnots(model) && !isHospitalStep)
+        || NewtonOptimizer.ownsState(checkpoint.optimizerState())) {
       return isSparseBuiltIn(model) ? Optional.of(ExactCopy.encodeModel(model)) : Optional.empty();
     }
     if (FeatureStatistics.isAttached(checkpoint.optimizerState())) {
@@ -81,16 +85,25 @@ public final class TrainingCopy {
       Checkpoint checkpoint, @Nullable RecordSchema schema, double stepDeviations)
       throws InvalidTensorFileException {
     FloatTensors state = checkpoint.optimizerState();
+    FloatTensors model = checkpoint.weights();
+    boolean isHospitalStep = HospitalOptimizer.ownsState(state);
     double deviation =
-        CalibratedOptimizer.ownsState(state)
-            ? CalibratedOptimizer.computeWeightNoise(state)
-            : ServerOptimizer.computeThreshold(state);
+        isHospitalStep
+            ? HospitalOptimizer.computeWeightNoise(state)
+            : CalibratedOptimizer.ownsState(state)
+                ? CalibratedOptimizer.computeWeightNoise(state)
+                : ServerOptimizer.computeThreshold(state);
     List<Integer> exactIndices = new ArrayList<>(List.of(0));
-    if (schema != null) {
-      exactIndices.addAll(schema.computeNumericIndices(checkpoint.weights().values().length));
+    if (FeatureMap.hasKnots(model)) {
+      IntStream.range(1 + FeatureMap.countCodeWeights(model.values().length), model.values().length)
+          .filter(index -> model.values()[index] != 0)
+          .forEach(exactIndices::add);
+    } else if (schema != null) {
+      exactIndices.addAll(schema.computeNumericIndices(model.values().length));
     }
     float step = (float) Math.min(stepDeviations * deviation, MAX_STEP);
-    return QuantizedCopy.encodeModel(checkpoint.weights(), step, exactIndices);
+    byte[] copy = QuantizedCopy.encodeModel(model, step, exactIndices);
+    return isHospitalStep ? KnotCopy.encodeModel(model, copy) : copy;
   }
 
   /** Returns the copy that format 1 has for {@code model}. It cannot hold an intercept query. */
@@ -115,6 +128,7 @@ public final class TrainingCopy {
       byte[] magic = input.readNBytes(QuantizedCopy.MAGIC.length());
       return switch (new String(magic, StandardCharsets.US_ASCII)) {
         case QuantizedCopy.MAGIC -> QuantizedCopy.readModel(input, Files.size(file), weights);
+        case KnotCopy.MAGIC -> KnotCopy.readModel(input, weights);
         case ExactCopy.MAGIC -> ExactCopy.readModel(input, weights);
         case SparseCopy.MAGIC -> SparseCopy.readModel(input, weights);
         case BitmapCopy.MAGIC -> BitmapCopy.readModel(input, Files.size(file), weights);

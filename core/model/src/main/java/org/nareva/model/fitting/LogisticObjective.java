@@ -4,6 +4,7 @@ import static org.nareva.records.EncodedRecord.INTERCEPT_VALUE;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongToDoubleFunction;
 import org.nareva.records.CompactRecords;
 import org.nareva.records.EncodedRecord;
@@ -52,6 +53,7 @@ public final class LogisticObjective {
   private static final int STRIDE = 5;
 
   private final float[] base;
+  private final DoubleSupplier logitOffset;
   private final TimeBudget budget;
   private final int[] indices;
   private final CompactRecords.Scan records;
@@ -74,12 +76,27 @@ public final class LogisticObjective {
       LongToDoubleFunction regularizationByRecordCount,
       TimeBudget budget)
       throws IOException {
+    this(
+        base,
+        records.toInterleaved().limitTime(budget),
+        () -> 0,
+        regularizationByRecordCount,
+        budget);
     Dimensions.requireMatch(base, records.getDimension());
+  }
+
+  /** {@code logitOffset} gives a fixed term in the log-odds of the record that is being scanned. */
+  public LogisticObjective(
+      float[] base,
+      CompactRecords records,
+      DoubleSupplier logitOffset,
+      LongToDoubleFunction regularizationByRecordCount,
+      TimeBudget budget) {
     this.base = base;
+    this.logitOffset = logitOffset;
     this.budget = budget;
-    CompactRecords compact = records.toInterleaved().limitTime(budget);
-    indices = compact.indices();
-    this.records = compact.scan();
+    indices = records.indices();
+    this.records = records.scan();
     sums = new double[indices.length * STRIDE];
     this.regularizationByRecordCount = regularizationByRecordCount;
   }
@@ -121,7 +138,7 @@ public final class LogisticObjective {
 
   private void accumulateRecord(EncodedRecord record) {
     int featureCount = record.getFeatureCount();
-    double logit = INTERCEPT_VALUE * sums[WEIGHT];
+    double logit = logitOffset.getAsDouble() + INTERCEPT_VALUE * sums[WEIGHT];
     for (int feature = 0; feature < featureCount; feature++) {
       int offset = record.getIndex(feature) * STRIDE;
       sums[offset + PENDING_VALUE] += record.getValue(feature);

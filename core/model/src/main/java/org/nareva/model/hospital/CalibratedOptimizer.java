@@ -18,12 +18,12 @@ import org.nareva.tensors.MetadataNumbers;
 import org.nareva.tensors.TensorLayout;
 
 /**
- * The server step of the readmission model, which keeps its predicted risks calibrated.
+ * The server step of the hospital unit's runs that began in formats 2 to 4. It replays and
+ * continues them; new runs have the {@link HospitalOptimizer}.
  *
  * <p>The features' weights come from the running sum of the updates ({@link FeatureProgress}). The
  * intercept is estimated separately ({@link InterceptFilter}) from coordinate 0, in which each site
- * answers the model's {@link InterceptQuery}. A {@link SlopeSearch} rescales the last versions.
- * journal/risk-calibration.md derives the constants.
+ * answers the model's {@link InterceptQuery}. journal/risk-calibration.md derives the constants.
  *
  * <p>The step is reproducible bit for bit: it uses IEEE 754 arithmetic and {@link StrictMath} only.
  * Audits repeat it, so a change to it or to any of its constants needs a new mechanism version.
@@ -40,12 +40,6 @@ public final class CalibratedOptimizer {
   private static final double CATEGORY_SQUARED_MEAN = 0.3;
   private static final double LOGARITHM_SQUARED_MEAN = 5.5;
   private static final int SYNTHETIC_COLUMN_COUNT = 6;
-
-  /** Of the mean log-odds that the features other than tracked numeric columns add. */
-  private static final double UNTRACKED_SCORE_VARIANCE = 0.4 * 0.4;
-
-  /** Rounds are merged above this count in a forecast, which barely changes its result. */
-  private static final int MAX_FORECAST_ROUNDS = 3000;
 
   /**
    * The sites of one round.
@@ -92,8 +86,7 @@ public final class CalibratedOptimizer {
         0,
         FeatureProgress.INITIAL,
         new InterceptFilter(List.of()),
-        InterceptSchedule.FIRST_QUERY,
-        SlopeSearch.IDLE);
+        InterceptSchedule.FIRST_QUERY);
   }
 
   /** Returns whether {@code state} is this optimizer's, and not a {@link ServerOptimizer}'s. */
@@ -109,25 +102,11 @@ public final class CalibratedOptimizer {
   /** Returns the standard deviation of the noise in a weight, before thresholding. */
   public static double computeWeightNoise(FloatTensors state) throws InvalidTensorFileException {
     FeatureProgress features = FeatureProgress.readFrom(state);
-    return SlopeSearch.readFrom(state).gain()
-        * features.rate()
-        * Math.sqrt(features.noiseVariance());
+    return features.rate() * Math.sqrt(features.noiseVariance());
   }
 
   /** Returns the next weights and state. Overwrites the values of {@code state}. */
   public Checkpoint applyStep(FloatTensors state, Step step, Turnout turnout)
-      throws InvalidTensorFileException {
-    return applyStep(state, step, turnout, /* correctsSlope= */ true);
-  }
-
-  /** Repeats a stored step of mechanisms 2 to 4, which had no {@link SlopeSearch}. */
-  public Checkpoint replayStep(FloatTensors state, Step step, Turnout turnout)
-      throws InvalidTensorFileException {
-    return applyStep(state, step, turnout, /* correctsSlope= */ false);
-  }
-
-  private Checkpoint applyStep(
-      FloatTensors state, Step step, Turnout turnout, boolean correctsSlope)
       throws InvalidTensorFileException {
     float[] sums = state.values();
     Dimensions.requireMatch(sums, step.dimension());
@@ -142,12 +121,7 @@ public final class CalibratedOptimizer {
     double responseUnit = step.unit() / (clipNorm * turnout.listedWeight());
     double noiseDeviation = responseUnit * step.noiseStandardDeviation();
     double response = responseUnit * step.aggregate()[0];
-    SlopeSearch search = SlopeSearch.readFrom(state);
-    if (search.phase() == SlopeSearch.Phase.SEARCHING) {
-      search = search.observeResponse(response, noiseDeviation);
-    } else {
-      filter.observeResponse(query, response, noiseDeviation);
-    }
+    filter.observeResponse(query, response, noiseDeviation);
 
     Map<Integer, Float> previousWeights = new HashMap<>();
     numericIndices.forEach(
@@ -161,17 +135,6 @@ public final class CalibratedOptimizer {
             next.computeWeight(sums[index]) - Objects.requireNonNull(previousWeights.get(index)),
         previous.computeShiftVariance(next, untrackedSquaredMeanNorm));
 
-    SlopeSearch nextSearch =
-        correctsSlope
-            ? search.advancePhase(stepCount, turnout.remainingRounds(), noiseDeviation)
-            : search;
-    double gainChange = nextSearch.gain() - search.gain();
-    if (gainChange != 0) {
-      filter.applyWeightChange(
-          index -> gainChange * next.computeWeight(sums[index]),
-          gainChange * gainChange * UNTRACKED_SCORE_VARIANCE);
-    }
-
     double featureVariance =
         next.computeShiftVariance(
             addRound(next, 1, updateNorm, noiseDeviation),
@@ -180,44 +143,7 @@ public final class CalibratedOptimizer {
         new InterceptSchedule(filter.getVariance(), featureVariance, noiseDeviation)
             .chooseQuery(
                 stepCount - next.roundCount(), stepCount, turnout.remainingRounds(), plannedRounds);
-    if (nextSearch.phase() != SlopeSearch.Phase.IDLE) {
-      nextQuery = new InterceptQuery(1, nextQuery.scale());
-    }
-    return createCheckpoint(sums, stepCount, next, filter, nextQuery, nextSearch);
-  }
-
-  /**
-   * Predicts the assessment of the last version of a run, from public parameters alone.
-   *
-   * @param noiseDeviation of each coordinate of a round's mean update, in clip norms
-   */
-  public RiskCalibration forecastCalibration(long roundCount, double noiseDeviation) {
-    long stepCount = Math.min(roundCount, MAX_FORECAST_ROUNDS);
-    double roundsPerStep = (double) roundCount / stepCount;
-    double stepNoise = noiseDeviation / Math.sqrt(roundsPerStep);
-    // The filter resolves about half of this variance during a run.
-    double numericVariance = numericIndices.size() * InterceptFilter.NUMERIC_PRIOR_VARIANCE * 0.5;
-    FeatureProgress features = FeatureProgress.INITIAL;
-    double variance = InterceptFilter.PRIOR_VARIANCE;
-    for (long step = 0; step < stepCount; step++) {
-      double featureVariance =
-          features.computeShiftVariance(
-              addRound(features, roundsPerStep, clipNorm, noiseDeviation),
-              untrackedSquaredMeanNorm + numericVariance);
-      var schedule = new InterceptSchedule(variance, featureVariance, stepNoise);
-      InterceptQuery query =
-          step == 0
-              ? InterceptSchedule.FIRST_QUERY
-              : schedule.chooseQuery(
-                  step - features.roundCount() / roundsPerStep,
-                  step,
-                  stepCount - step,
-                  Math.round(plannedRounds / roundsPerStep));
-      variance = schedule.predictVariance(query);
-      features =
-          addRound(features, roundsPerStep * query.getFeatureShare(), clipNorm, noiseDeviation);
-    }
-    return RiskCalibration.assessVersion(variance, /* hasTypicalEstimates= */ true, features);
+    return createCheckpoint(sums, stepCount, next, filter, nextQuery);
   }
 
   private FeatureProgress addRound(
@@ -230,17 +156,15 @@ public final class CalibratedOptimizer {
       long stepCount,
       FeatureProgress features,
       InterceptFilter filter,
-      InterceptQuery query,
-      SlopeSearch search) {
+      InterceptQuery query) {
     float[] weights = new float[sums.length];
     for (int i = 0; i < sums.length; i++) {
-      weights[i] = (float) search.gain() * features.computeWeight(sums[i]);
+      weights[i] = features.computeWeight(sums[i]);
     }
     weights[0] = (float) (filter.getIntercept() / EncodedRecord.INTERCEPT_VALUE);
     ServerOptimizer.requireFinite(weights);
 
     Map<String, String> weightMetadata = new HashMap<>(query.toMetadata());
-    search.findQuery().ifPresent(slopeQuery -> weightMetadata.putAll(slopeQuery.toMetadata()));
     weightMetadata.putAll(
         RiskCalibration.assessVersion(filter.getVariance(), filter.hasTypicalEstimates(), features)
             .toMetadata());
@@ -249,7 +173,6 @@ public final class CalibratedOptimizer {
     stateMetadata.put(STEP_COUNT, Long.toString(stepCount));
     stateMetadata.putAll(features.toMetadata());
     stateMetadata.putAll(filter.toMetadata());
-    stateMetadata.putAll(search.toMetadata());
     TensorLayout layout = ModelFile.createLayout(sums.length);
     return new Checkpoint(
         new FloatTensors(layout, weights, Map.copyOf(weightMetadata)),

@@ -7,7 +7,7 @@ import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.MetadataNumbers;
 
 /**
- * The scalars that turn the {@link CalibratedOptimizer}'s running sum into weights. The rate
+ * The scalars that turn the hospital unit's running sum into weights. The rate
  * multiplies the whole sum and falls as the sum grows (dual averaging), so every version has
  * weights of a useful size with about the same noise.
  *
@@ -78,6 +78,11 @@ record FeatureProgress(double roundCount, double pathLength, double noiseVarianc
   /** Returns the noise in each coordinate of the sum, as a fraction of {@link #pathLength}. */
   double computeRelativeNoise() {
     return pathLength == 0 ? Double.POSITIVE_INFINITY : Math.sqrt(noiseVariance) / pathLength;
+  }
+
+  /** Returns the largest norm that the weights could have without noise. */
+  double computeWeightLength() {
+    return rate * pathLength;
   }
 
   /** The non-negative garrote: zero within one noise deviation, and little bias far from it. */

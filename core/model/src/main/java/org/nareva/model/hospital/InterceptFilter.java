@@ -19,10 +19,10 @@ import org.nareva.tensors.MetadataNumbers;
  */
 final class InterceptFilter {
   /** With the deviation below, 95% of the prior is at rates from 1.3% to 59%. */
-  static final double PRIOR_INTERCEPT = -2;
+  private static final double PRIOR_INTERCEPT = -2;
 
-  static final double PRIOR_VARIANCE = 1.2 * 1.2;
-  static final double NUMERIC_PRIOR_VARIANCE = 1.5 * 1.5;
+  private static final double PRIOR_VARIANCE = 1.2 * 1.2;
+  private static final double NUMERIC_PRIOR_VARIANCE = 1.5 * 1.5;
 
   private static final double NUMERIC_PRIOR_MEAN = 1;
 

@@ -7,8 +7,8 @@ import org.nareva.tensors.MetadataNumbers;
 import org.nareva.tensors.TensorInfo;
 
 /**
- * What a version of the {@link CalibratedOptimizer} asks sites to put in coordinate 0 of their
- * update. The response is part of the clipped update, so no query changes the privacy cost.
+ * What a version of the hospital unit asks sites to put in coordinate 0 of their update. The
+ * response is part of the clipped update, so no query changes the privacy cost.
  *
  * @param share the fraction of the squared clip norm that the response may use, in (0, 1]
  * @param scale the error, in log-odds, at which the response starts to saturate

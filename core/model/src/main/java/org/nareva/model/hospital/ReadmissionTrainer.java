@@ -1,15 +1,19 @@
 package org.nareva.model.hospital;
 
-import static org.nareva.records.EncodedRecord.INTERCEPT_VALUE;
-
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
+import org.nareva.model.ModelFile;
 import org.nareva.model.Trainer;
 import org.nareva.model.TrainingSettings;
 import org.nareva.model.fitting.Lbfgs;
 import org.nareva.model.fitting.LogisticObjective;
 import org.nareva.model.fitting.LogisticObjective.Point;
+import org.nareva.records.CompactRecords;
+import org.nareva.records.EncodedRecord;
+import org.nareva.records.FeatureMap;
+import org.nareva.records.RecordSchema;
 import org.nareva.records.RecordSource;
 import org.nareva.records.TimeBudget;
 import org.nareva.tensors.Dimensions;
@@ -26,92 +30,138 @@ public final class ReadmissionTrainer implements Trainer {
   /** A feature's change is halved when its squared z-score on the site's records is this. */
   private static final double SHRINKAGE_SQUARED_SCORE = 1;
 
+  /** Features whose squared means add up to less than this are left nearly uncentered. */
+  private static final double MIN_SQUARED_MEAN_NORM = 0.05;
+
+  /** The loss's curvature at a rate of 11%, for which the regularization is stated. */
+  private static final double TYPICAL_CURVATURE = 0.1;
+
   private final RecordSource records;
+  private final @Nullable RecordSchema schema;
   private final TrainingSettings settings;
   private final DoubleSupplier clipNorm;
 
-  /** {@code clipNorm} gives the current roster's value. */
+  /**
+   * @param records {@linkplain FeatureMap#createRaw raw}, or synthetic with no {@code schema}
+   * @param clipNorm gives the current roster's value
+   */
   public ReadmissionTrainer(
-      RecordSource records, TrainingSettings settings, DoubleSupplier clipNorm) {
+      RecordSource records,
+      @Nullable RecordSchema schema,
+      TrainingSettings settings,
+      DoubleSupplier clipNorm) {
     this.records = records;
+    this.schema = schema;
     this.settings = settings;
     this.clipNorm = clipNorm;
   }
 
   @Override
   public float[] computeUpdate(float[] model, long round) throws IOException {
-    return minimizeLoss(model, TimeBudget.createUnlimited());
+    return computeUpdate(ModelFile.createTensors(model), round, TimeBudget.createUnlimited());
   }
 
   /**
    * If {@code model} has an {@link InterceptQuery}, coordinate 0 of the update is the response, and
-   * the features' change is clipped to the norm that the response leaves. A {@link SlopeQuery}
-   * overrides it.
+   * the last coordinate that to its {@link SlopeQuery}, if any. The features' change is clipped to
+   * the norm that the responses leave.
    */
   @Override
   public float[] computeUpdate(FloatTensors model, long round, TimeBudget budget)
       throws IOException {
+    float[] weights = model.values();
+    Dimensions.requireMatch(weights, records.getDimension());
+    FeatureMap featureMap = FeatureMap.fromModel(model, schema);
+    InterceptQuery query = InterceptQuery.findIn(model).orElse(null);
+    if (query == null) {
+      return Lbfgs.minimize(
+          new LogisticObjective(
+              weights,
+              convertRecords(featureMap, budget),
+              () -> 0,
+              _ -> settings.regularization(),
+              budget),
+          settings.learningRate(),
+          settings.localEpochs());
+    }
+    UpdateLayout layout =
+        featureMap.hasKnots() ? UpdateLayout.find(weights.length, schema).orElse(null) : null;
+    var features =
+        new LocalFeatures(
+            layout == null
+                ? convertRecords(featureMap, budget)
+                : records.toInterleaved().limitTime(budget),
+            weights,
+            featureMap,
+            layout);
+    ScoreHistogram scores = features.scoreRecords();
+    if (scores.getRecordCount() == 0) {
+      return new float[weights.length];
+    }
     Optional<SlopeQuery> slopeQuery = SlopeQuery.findIn(model);
-    if (slopeQuery.isPresent()) {
-      Dimensions.requireMatch(model.values(), records.getDimension());
-      double response =
-          slopeQuery
-              .get()
-              .computeResponse(model.values(), records.toInterleaved().limitTime(budget));
-      float[] update = new float[model.values().length];
-      update[0] = (float) (clipNorm.getAsDouble() * response);
-      return update;
-    }
-    Optional<InterceptQuery> query = InterceptQuery.findIn(model);
-    if (query.isEmpty()) {
-      return minimizeLoss(model.values(), budget);
-    }
-    var objective =
-        new LogisticObjective(model.values(), records, this::computeRegularization, budget);
-    Point base = objective.evaluateBase();
-    if (base.recordCount() == 0) {
-      return new float[model.values().length];
-    }
+    double interceptResponse = query.computeResponse(scores.estimateInterceptError());
+    double slopeResponse =
+        slopeQuery
+            .map(slope -> slope.toResponseCurve().computeResponse(scores.estimateSlopeError()))
+            .orElse(0.0);
     double maxNorm = clipNorm.getAsDouble();
-    double response = query.get().computeResponse(estimateInterceptError(base));
-    double[] update = new double[base.gradient().length];
-    if (query.get().share() < 1) {
-      update = Lbfgs.minimizeFrom(base, objective, settings.learningRate(), settings.localEpochs());
-      shrinkFeatures(update, base);
-      clipFeatures(update, maxNorm * Math.sqrt(1 - response * response));
+    double[] change = new double[features.getSlotCount()];
+    if (query.share() + slopeQuery.map(SlopeQuery::share).orElse(0.0) < 1) {
+      change = trainFeatures(features, scores, slopeQuery, budget);
+      double responseShare = interceptResponse * interceptResponse + slopeResponse * slopeResponse;
+      clipFeatures(change, maxNorm * Math.sqrt(1 - responseShare));
     }
-    update[0] = maxNorm * response;
-    return objective.expandUpdate(update);
+    float[] update = features.expandUpdate(change);
+    if (slopeQuery.isPresent()) {
+      update[update.length - 1] = (float) (maxNorm * slopeResponse);
+    }
+    update[0] = (float) (maxNorm * interceptResponse);
+    return update;
   }
 
-  private float[] minimizeLoss(float[] model, TimeBudget budget) throws IOException {
-    return Lbfgs.minimize(
-        new LogisticObjective(model, records, _ -> settings.regularization(), budget),
-        settings.learningRate(),
-        settings.localEpochs());
+  /** Returns the records with the model's features, as an even sample if the time ends. */
+  private CompactRecords convertRecords(FeatureMap featureMap, TimeBudget budget)
+      throws IOException {
+    CompactRecords raw = records.toInterleaved().limitTime(budget);
+    return featureMap.getColumnCount() == 0 && !featureMap.hasKnots()
+        ? raw
+        : featureMap.convertCompact(raw);
   }
 
-  private double computeRegularization(long recordCount) {
-    return settings.regularization() + PRIOR_PRECISION / recordCount;
-  }
-
-  /** Approximates the change in log-odds that makes the mean prediction the observed rate. */
-  private double estimateInterceptError(Point base) {
-    double count = base.recordCount();
-    double predictedCount = base.positiveCount() + count * base.gradient()[0] / INTERCEPT_VALUE;
-    double observed = (base.positiveCount() + 0.5) / (count + 1);
-    double predicted = (predictedCount + 0.5) / (count + 1);
-    // The mean prediction moves less than a single one, by the ratio of their curvatures.
-    double curvature =
-        (count * base.interceptRow()[0] / (INTERCEPT_VALUE * INTERCEPT_VALUE) + 0.25) / (count + 1);
-    return Math.log(observed * (1 - predicted) / (predicted * (1 - observed)))
-        * (predicted * (1 - predicted) / curvature);
+  /** Starts from the weights without the gain, and the intercept that fits them at this site. */
+  private double[] trainFeatures(
+      LocalFeatures features,
+      ScoreHistogram scores,
+      Optional<SlopeQuery> slopeQuery,
+      TimeBudget budget)
+      throws IOException {
+    double slope = 1 / slopeQuery.map(SlopeQuery::gain).orElse(1.0);
+    double intercept = scores.fitIntercept(slope);
+    double rate = scores.estimateRate();
+    // A rare outcome has small gradients and curvatures, and would leave the clip norm unused.
+    double unit = Math.min(1, rate * (1 - rate) / TYPICAL_CURVATURE);
+    double regularization =
+        unit * settings.regularization() + PRIOR_PRECISION / scores.getRecordCount();
+    var objective =
+        new LogisticObjective(
+            new float[1],
+            new CompactRecords(new int[features.getSlotCount()], features.createScan()),
+            () -> intercept + slope * features.getCurrentLogit(),
+            _ -> regularization,
+            budget);
+    Point base = objective.evaluateBase();
+    double[] change =
+        Lbfgs.minimizeFrom(base, objective, settings.learningRate(), settings.localEpochs());
+    shrinkFeatures(
+        change, base, regularization, regularization / (unit * settings.regularization()));
+    if (slopeQuery.isPresent()) {
+      centerFeatures(change, base);
+    }
+    return change;
   }
 
   /** Removes sampling noise, which would use the clip norm, and restores the prior's scaling. */
-  private void shrinkFeatures(double[] update, Point base) {
-    double regularization = computeRegularization(base.recordCount());
-    double gain = regularization / settings.regularization();
+  private void shrinkFeatures(double[] update, Point base, double regularization, double gain) {
     for (int slot = 1; slot < update.length; slot++) {
       double mean = base.interceptRow()[slot] / base.diagonal()[0];
       double gradient = base.gradient()[slot] - mean * base.gradient()[0];
@@ -119,6 +169,25 @@ public final class ReadmissionTrainer implements Trainer {
       double signal = base.recordCount() * gradient * gradient;
       double noise = SHRINKAGE_SQUARED_SCORE * Math.max(curvature, Float.MIN_NORMAL);
       update[slot] *= gain * signal / (signal + noise);
+    }
+  }
+
+  /**
+   * Removes the part of {@code update} that would move the mean log-odds, as a lower weight for a
+   * code that nearly every record has does. The server would have to find that shift from
+   * responses.
+   */
+  private static void centerFeatures(double[] update, Point base) {
+    double[] means = base.interceptRow();
+    double unitMean = base.diagonal()[0] / EncodedRecord.INTERCEPT_VALUE;
+    double product = 0;
+    double squaredNorm = MIN_SQUARED_MEAN_NORM * unitMean * unitMean;
+    for (int slot = 1; slot < update.length; slot++) {
+      product += means[slot] * update[slot];
+      squaredNorm += means[slot] * means[slot];
+    }
+    for (int slot = 1; slot < update.length; slot++) {
+      update[slot] -= means[slot] * product / squaredNorm;
     }
   }
 

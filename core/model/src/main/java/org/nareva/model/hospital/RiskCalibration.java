@@ -31,11 +31,25 @@ public enum RiskCalibration {
   private static final double MAX_ATYPICAL_INTERCEPT_DEVIATION = 0.1;
   private static final double MAX_FEATURE_NOISE = 0.2;
 
+  // The standard deviations that the HospitalOptimizer's filters may have.
+  private static final double MAX_INTERCEPT_ERROR = 0.14;
+  private static final double MAX_SLOPE_ERROR = 0.15;
+
+  /** Assesses a version of the {@link CalibratedOptimizer}. */
   static RiskCalibration assessVersion(
       double interceptVariance, boolean hasTypicalEstimates, FeatureProgress features) {
     double maxDeviation =
         hasTypicalEstimates ? MAX_INTERCEPT_DEVIATION : MAX_ATYPICAL_INTERCEPT_DEVIATION;
     return Math.sqrt(interceptVariance) <= maxDeviation
+            && features.computeRelativeNoise() <= MAX_FEATURE_NOISE
+        ? UNCALIBRATED
+        : UNRELIABLE;
+  }
+
+  static RiskCalibration assessErrors(
+      double interceptVariance, double gainVariance, FeatureProgress features) {
+    return Math.sqrt(interceptVariance) <= MAX_INTERCEPT_ERROR
+            && Math.sqrt(gainVariance) <= MAX_SLOPE_ERROR
             && features.computeRelativeNoise() <= MAX_FEATURE_NOISE
         ? UNCALIBRATED
         : UNRELIABLE;

@@ -1,111 +1,51 @@
 package org.nareva.model.hospital;
 
-import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
-import org.nareva.records.CompactRecords;
-import org.nareva.records.EncodedRecord;
+import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.MetadataNumbers;
-import org.nareva.tensors.TensorInfo;
 
 /**
- * Asks sites whether the model's calibration slope on their records exceeds {@code candidate}. The
- * response is coordinate 0 of an otherwise empty update, so the privacy cost is that of any round.
+ * Asks sites how far the model's calibration slope on their records is from 1. The response is the
+ * last coordinate of the clipped update, so no query changes the privacy cost.
+ *
+ * @param share the fraction of the squared clip norm that the response may use, in (0, 1)
+ * @param scale the slope's logarithm at which the response starts to saturate
+ * @param gain the factor by which the published weights exceed those that sites train
  */
-public record SlopeQuery(double candidate) {
-  /** The relative error of the candidate at which the response starts to saturate. */
-  static final double SCALE = 0.1;
+public record SlopeQuery(double share, double scale, double gain) {
+  public static final String METADATA_KEY = "slope_query";
 
-  private static final String CANDIDATE = "slope_candidate";
-  private static final double MAX_CANDIDATE = 100;
-
-  // Scores are binned, so that the fit's duration does not depend on the record count.
-  private static final int BINS_PER_LOGIT = 256;
-  private static final int MAX_LOGIT = 8;
-  private static final int ZERO_BIN = MAX_LOGIT * BINS_PER_LOGIT;
-  private static final int BISECTION_COUNT = 40;
+  static final double MAX_GAIN = 100;
 
   /** Returns the query in the metadata of {@code model}, if it has one. */
-  public static Optional<SlopeQuery> findIn(TensorInfo model) throws InvalidTensorFileException {
-    return model.metadata().containsKey(CANDIDATE)
-        ? Optional.of(createFromStored(MetadataNumbers.parseNonNegative(model, CANDIDATE)))
+  public static Optional<SlopeQuery> findIn(FloatTensors model) throws InvalidTensorFileException {
+    return model.metadata().containsKey(METADATA_KEY)
+        ? Optional.of(readFrom(model))
         : Optional.empty();
   }
 
-  public static SlopeQuery createFromStored(double candidate) throws InvalidTensorFileException {
-    if (!(candidate >= 1 / MAX_CANDIDATE && candidate <= MAX_CANDIDATE)) {
-      throw new InvalidTensorFileException(CANDIDATE + " must be in [0.01, 100], got " + candidate);
+  static SlopeQuery readFrom(FloatTensors model) throws InvalidTensorFileException {
+    double[] values = new double[3];
+    MetadataNumbers.parseInto(values, model, METADATA_KEY);
+    var query = new SlopeQuery(values[0], values[1], values[2]);
+    if (!(query.share > 0 && query.share < 1 && query.scale > 0)
+        || query.gain < 1 / MAX_GAIN
+        || query.gain > MAX_GAIN) {
+      throw new InvalidTensorFileException(
+          "%s needs a share in (0, 1), a positive scale and a gain in [0.01, 100], got %s"
+              .formatted(METADATA_KEY, query));
     }
-    return new SlopeQuery(candidate);
+    return query;
   }
 
-  public Map<String, String> toMetadata() {
-    return Map.of(CANDIDATE, Double.toString(candidate));
+  Map<String, String> toMetadata() {
+    return Map.of(METADATA_KEY, MetadataNumbers.formatArray(new double[] {share, scale, gain}));
   }
 
-  /**
-   * Returns a value in [-1, 1] with the sign of the records' slope minus the candidate, or 0 if the
-   * records have only one label or one score.
-   */
-  double computeResponse(float[] weights, CompactRecords records) throws IOException {
-    double[] counts = new double[2 * ZERO_BIN + 1];
-    double[] positiveCounts = new double[counts.length];
-    int[] indices = records.indices();
-    records
-        .scan()
-        .forEach(
-            record -> {
-              double score = 0;
-              for (int feature = 0; feature < record.getFeatureCount(); feature++) {
-                score += weights[indices[record.getIndex(feature)]] * record.getValue(feature);
-              }
-              int bin =
-                  ZERO_BIN + Math.clamp(Math.round(score * BINS_PER_LOGIT), -ZERO_BIN, ZERO_BIN);
-              counts[bin]++;
-              positiveCounts[bin] += record.isPositive() ? 1 : 0;
-            });
-    return StrictMath.tanh(estimateRelativeError(counts, positiveCounts) / SCALE);
-  }
-
-  /** Takes one Newton step for the slope, from the candidate and the intercept that fits it. */
-  private double estimateRelativeError(double[] counts, double[] positiveCounts) {
-    double intercept = fitIntercept(counts, positiveCounts);
-    double gradient = 0;
-    double[] moments = new double[3];
-    for (int bin = 0; bin < counts.length; bin++) {
-      double score = computeScore(bin);
-      double risk = EncodedRecord.computeProbability(intercept + score);
-      double curvature = counts[bin] * risk * (1 - risk);
-      gradient += score * (positiveCounts[bin] - counts[bin] * risk);
-      moments[0] += curvature;
-      moments[1] += curvature * score;
-      moments[2] += curvature * score * score;
-    }
-    double information = moments[2] - moments[1] * moments[1] / moments[0];
-    return information > 1e-3 ? gradient / information : 0;
-  }
-
-  private double fitIntercept(double[] counts, double[] positiveCounts) {
-    double upper = (candidate + 4) * MAX_LOGIT;
-    double lower = -upper;
-    for (int step = 0; step < BISECTION_COUNT; step++) {
-      double middle = (lower + upper) / 2;
-      double residual = 0;
-      for (int bin = 0; bin < counts.length; bin++) {
-        double risk = EncodedRecord.computeProbability(middle + computeScore(bin));
-        residual += positiveCounts[bin] - counts[bin] * risk;
-      }
-      if (residual > 0) {
-        lower = middle;
-      } else {
-        upper = middle;
-      }
-    }
-    return lower;
-  }
-
-  private double computeScore(int bin) {
-    return candidate * (bin - ZERO_BIN) / BINS_PER_LOGIT;
+  /** Returns the query that has the same response to an error. */
+  InterceptQuery toResponseCurve() {
+    return new InterceptQuery(share, scale);
   }
 }

@@ -54,12 +54,12 @@ final class ModelWeights {
       NumberBasis basis = encoding.bases[rank];
       intercept += unscaled[position];
       model[featureMap.getMissingIndex(rank)] = (float) -unscaled[position];
-      for (int knot = 0; knot < basis.knots.length; knot++) {
-        double term = 0;
-        for (int index = 0; index < basis.table.length; index++) {
-          term += unscaled[position + 1 + index] * basis.table[index][knot];
-        }
-        model[featureMap.getKnotIndex(rank, knot)] = (float) term;
+      double[] terms =
+          basis.computeTerms(
+              Arrays.copyOfRange(
+                  unscaled, position + 1, position + RoundLayout.FEATURES_PER_COLUMN));
+      for (int knot = 0; knot < terms.length; knot++) {
+        model[featureMap.getKnotIndex(rank, knot)] = (float) terms[knot];
       }
     }
     model[0] = (float) (intercept / EncodedRecord.INTERCEPT_VALUE);

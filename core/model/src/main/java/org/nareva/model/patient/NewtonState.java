@@ -11,7 +11,7 @@ import org.nareva.tensors.TensorLayout;
 
 /**
  * The state of the {@link NewtonStep}: six vectors by feature and the block's triangle in one
- * array, and scalars in the metadata. Means weight each round by its step number. Mutable.
+ * array, and scalars in the metadata. Means weight later rounds more. Mutable.
  */
 final class NewtonState {
   static final String METADATA_KEY = "newton_scalars";
@@ -39,6 +39,7 @@ final class NewtonState {
 
   final int meanTriangle;
 
+  /** The steps that the means count as. It is 0 and 1 only at the start of a run. */
   double stepCount;
 
   /** Of each mean total, in clip norms. */

@@ -3,12 +3,12 @@ package org.nareva.model.patient;
 import java.util.Arrays;
 
 /**
- * One damped Newton step from the means of all rounds' totals and weights, under a Student prior
+ * One damped Newton step from the means of all rounds' totals and weights, under a Cauchy prior
  * whose scales are fitted to those totals. Features outside the block, the <em>tail</em>, have only
  * their own curvature. Used once. journal/private-newton.md has the gain of each part.
  */
 final class NewtonStep {
-  private static final double PRIOR_FREEDOM = 3;
+  private static final double PRIOR_FREEDOM = 1;
   private static final int PRIOR_ITERATION_COUNT = 2;
 
   /** How many weights the initial variance of a group's prior counts as. */
@@ -23,6 +23,22 @@ final class NewtonStep {
 
   /** Bounds the root mean square of the change in the rows' log-odds. */
   private static final double MAX_LOGIT_CHANGE = 1;
+
+  /** The means weight each round by about its step number to this power. */
+  private static final double RECENCY_EXPONENT = 0.5;
+
+  /**
+   * Once a round's total curvature differs from the mean by this fraction, plus {@link
+   * #DRIFT_DEVIATIONS}, the older totals are from too far away. The means then count as {@link
+   * #DRIFTING_STEP_COUNT} steps, which still damps them.
+   */
+  private static final double MAX_CURVATURE_DRIFT = 0.03;
+
+  private static final double DRIFT_DEVIATIONS = 4;
+  private static final double DRIFTING_STEP_COUNT = 2;
+
+  /** The most noise deviations by which the histograms may raise a measured curvature. */
+  private static final double CURVATURE_DEVIATIONS = 3;
 
   private final FeatureEncoding encoding;
   private final RoundLayout layout;
@@ -85,8 +101,13 @@ final class NewtonStep {
   }
 
   private void updateMeans(int[] aggregate, double unit, double noise) {
+    // The intercept's curvature is first in the triangle.
+    double drift = Math.abs(unit * aggregate[layout.triangleStart] - values[state.meanTriangle]);
+    if (drift > MAX_CURVATURE_DRIFT * values[state.meanTriangle] + DRIFT_DEVIATIONS * noise) {
+      state.stepCount = Math.min(state.stepCount, DRIFTING_STEP_COUNT);
+    }
     state.stepCount++;
-    double share = 2 / (state.stepCount + 1);
+    double share = (1 + RECENCY_EXPONENT) / (state.stepCount + RECENCY_EXPONENT);
     state.noiseVariance =
         (1 - share) * (1 - share) * state.noiseVariance + share * share * noise * noise;
     for (int feature = 0; feature < layout.featureCount; feature++) {
@@ -209,7 +230,9 @@ final class NewtonStep {
   /** Noise must not make a step longer than twice what the histograms suggest. */
   private double boundCurvature(int feature, double measured) {
     double expected = computeExpectedCurvature(feature);
-    return Math.max(measured, (expected > 0 ? expected : hessianDeviation) / 2);
+    double floor = (expected > 0 ? expected : hessianDeviation) / 2;
+    return Math.max(
+        measured, Math.min(floor, Math.max(0, measured) + CURVATURE_DEVIATIONS * hessianDeviation));
   }
 
   private double computeExpectedCurvature(int feature) {

@@ -1,6 +1,7 @@
 package org.nareva.model.patient;
 
 import java.util.Arrays;
+import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import org.nareva.records.FeatureMap;
 
@@ -9,7 +10,7 @@ import org.nareva.records.FeatureMap;
  * quantiles and interpolated linearly between them. So no unit, skew or outlier changes their
  * scale.
  */
-final class NumberBasis {
+public final class NumberBasis {
   private static final int QUANTILE_COUNT = FeatureMap.MAX_KNOT_COUNT;
   private static final double MAX_SCORE = 3.2;
 
@@ -49,15 +50,55 @@ final class NumberBasis {
   }
 
   static NumberBasis fromTree(NumberTree tree) {
+    return fromScores(score -> tree.estimateQuantile(computeNormalProbability(score)));
+  }
+
+  /** {@code quantileByScore} gives the number at a normal score, and does not decrease. */
+  public static NumberBasis fromScores(DoubleUnaryOperator quantileByScore) {
     float[] quantiles = new float[QUANTILE_COUNT];
     for (int index = 0; index < QUANTILE_COUNT; index++) {
-      quantiles[index] = tree.estimateQuantile(computeNormalProbability(getScore(index)));
+      quantiles[index] = (float) quantileByScore.applyAsDouble(getScore(index));
     }
     return new NumberBasis(quantiles);
   }
 
+  /** Evaluates a function that is tabulated by knot, at a result of {@link #locateNumber}. */
+  public static double interpolate(double[] values, double position) {
+    int lower = (int) position;
+    double share = position - lower;
+    return (1 - share) * values[lower] + share * values[Math.min(lower + 1, values.length - 1)];
+  }
+
+  public float[] copyKnots() {
+    return knots.clone();
+  }
+
+  public int getDegreeCount() {
+    return table.length;
+  }
+
+  public double locateNumber(float number) {
+    return FeatureMap.locateValue(knots, number);
+  }
+
+  /** Evaluates the polynomial of degree {@code degreeIndex + 1}. */
+  public double evaluatePolynomial(int degreeIndex, double position) {
+    return interpolate(table[degreeIndex], position);
+  }
+
+  /** Returns by knot the sum of the polynomials, with {@code coefficients} from degree 1 on. */
+  public double[] computeTerms(double[] coefficients) {
+    double[] terms = new double[knots.length];
+    for (int index = 0; index < table.length; index++) {
+      for (int knot = 0; knot < terms.length; knot++) {
+        terms[knot] += coefficients[index] * table[index][knot];
+      }
+    }
+    return terms;
+  }
+
   /** Returns the mean of the product of two functions, which are tabulated by knot. */
-  double computeMeanProduct(double[] first, double[] second) {
+  public double computeMeanProduct(double[] first, double[] second) {
     double sum = 0;
     for (int knot = 0; knot < masses.length; knot++) {
       sum += masses[knot] * first[knot] * second[knot];

@@ -62,7 +62,7 @@ class CalibratedOptimizerTest {
       checkpoint = CalibratedOptimizer.createInitial(DIMENSION);
       for (int remainingRounds = 19; remainingRounds >= 0; remainingRounds--) {
         checkpoint =
-            OPTIMIZER.replayStep(
+            OPTIMIZER.applyStep(
                 checkpoint.optimizerState(),
                 createStep(drawNoise(random, noise), noise),
                 new Turnout(1, remainingRounds));
@@ -170,7 +170,7 @@ class CalibratedOptimizerTest {
     var records = new SyntheticRecords(0, 0, recordCount, DIMENSION);
 
     float[] update =
-        new ReadmissionTrainer(records, TrainingSettings.DEFAULT, () -> CLIP_NORM)
+        new ReadmissionTrainer(records, null, TrainingSettings.DEFAULT, () -> CLIP_NORM)
             .computeUpdate(model, 1, TimeBudget.createUnlimited());
 
     assertThat((double) update[0])
@@ -205,28 +205,6 @@ class CalibratedOptimizerTest {
     checkpoint =
         new Checkpoint(
             checkpoint.weights(), new FloatTensors(state.layout(), state.values(), metadata));
-  }
-
-  /** At this noise, the step without the search shrinks the weights to a slope above 1.5. */
-  @Test
-  void lastVersionHasACalibratedSlope(@TempDir Path directory) throws IOException {
-    var random = new Random(4);
-    var records = new SyntheticRecords(0, 0, 20_000, DIMENSION);
-    var trainer = new ReadmissionTrainer(records, TrainingSettings.DEFAULT, () -> CLIP_NORM);
-    for (int remainingRounds = 19; remainingRounds >= 0; remainingRounds--) {
-      Path copy =
-          Files.write(directory.resolve("copy"), TrainingCopy.encode(checkpoint).orElseThrow());
-      float[] update =
-          trainer.computeUpdate(
-              TrainingCopy.read(copy, DIMENSION), 1, TimeBudget.createUnlimited());
-      int[] aggregate = drawNoise(random, 0.4);
-      Arrays.setAll(aggregate, i -> aggregate[i] + (int) (update[i] / CLIP_NORM * FULL_SCALE));
-      applyStep(aggregate, 0.4, remainingRounds);
-    }
-
-    float[] weights = checkpoint.weights().values();
-    assertThat(new SlopeQuery(0.8).computeResponse(weights, records.toCompact())).isPositive();
-    assertThat(new SlopeQuery(1.25).computeResponse(weights, records.toCompact())).isNegative();
   }
 
   private static int[] drawNoise(Random random, double deviation) {

@@ -1,8 +1,9 @@
 package org.nareva.model.patient;
 
+import java.util.Objects;
+import org.nareva.model.evaluation.Evaluation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -22,7 +23,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.ModelFile;
 import org.nareva.model.ServerOptimizer;
@@ -42,7 +42,6 @@ import org.nareva.records.RecordSchema;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.Safetensors;
-import org.opentest4j.MultipleFailuresError;
 
 /** Trains on tables whose true log-odds are known. Every site has the same records. */
 class NewtonOptimizerTest {
@@ -91,9 +90,6 @@ class NewtonOptimizerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "averaged totals and the prior hold very large weights back",
-      withExceptions = MultipleFailuresError.class)
   void nearlySeparableTableIsNotUndertrained() throws IOException {
     createTable(
         List.of(),
@@ -104,9 +100,13 @@ class NewtonOptimizerTest {
           return new Row(-10 + 8 * score, Double.toString(score));
         });
 
-    double error = computeLogitError(trainModel(20));
+    FloatTensors model = trainModel(20).weights();
 
-    assertSoftly(softly -> softly.assertThat(error).isLessThan(2));
+    // Far from the boundary no label determines the log-odds, so their error says nothing.
+    Evaluation.Report report =
+        Evaluation.createReport(
+            model.values(), FeatureMap.fromModel(model, schema).convertSource(records));
+    assertThat(Objects.requireNonNull(report.calibrationLine()).slope()).isBetween(0.9, 1.1);
   }
 
   /** The 25 cells of a laboratory panel are empty together. */

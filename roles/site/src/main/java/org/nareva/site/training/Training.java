@@ -1,5 +1,6 @@
 package org.nareva.site.training;
 
+import org.nareva.records.FeatureMap;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -149,9 +150,12 @@ public final class Training implements AutoCloseable {
     if (!model.layout().equals(plan.layout()) || names.findDifference(plan.names()).isPresent()) {
       throw new RefusedException(LAYOUT_REFUSAL);
     }
+    if (!(plan.trainer() instanceof StreamingTrainer)) {
+      var _ = FeatureMap.fromModel(model.loadTensors(), config.getRoster().getSettings().records());
+    }
     // The server step would misread coordinate 0 of a command's update as a response.
     if (config.getTrainer().isPresent()
-        && (InterceptQuery.findIn(model).isPresent() || SlopeQuery.findIn(model).isPresent())) {
+        && InterceptQuery.findIn(model).isPresent()) {
       throw new RefusedException(
           Reason.INVALID_MODEL,
           "[trainer] needs an averaging run: start one with 'nareva model publish', create the"
