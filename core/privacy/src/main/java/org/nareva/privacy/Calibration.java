@@ -19,6 +19,7 @@ import org.nareva.masking.Ring;
  * @param modulus the prime q
  * @param uploadBits the bit width of a value in a site's payload; that of q means no switching
  * @param sumRange has no effect under the hospital unit
+ * @param sizes of the roster's sites, which only {@link SumRange#ROTATED} uses
  */
 public record Calibration(
     int dimension,
@@ -29,7 +30,8 @@ public record Calibration(
     int modulus,
     int uploadBits,
     Query query,
-    SumRange sumRange) {
+    SumRange sumRange,
+    SizeClasses sizes) {
   public static final int MIN_FLOOR = 8;
   public static final int MIN_SIGMA = 8;
 
@@ -44,6 +46,10 @@ public record Calibration(
 
   public Calibration {
     checkSizes(dimension, rosterSize, floor);
+    if (sizes.siteCount() != rosterSize) {
+      throw new IllegalArgumentException(
+          "sizes must have rosterSize %d sites, got %d".formatted(rosterSize, sizes.siteCount()));
+    }
     if (sigma < MIN_SIGMA || sigma > DiscreteGaussian.MAX_SIGMA) {
       throw new IllegalArgumentException(
           "sigma must be in [%d, %d], got %d"
@@ -55,10 +61,21 @@ public record Calibration(
           "quantizationStep must be odd and in [1, %d] for sigma %d, got %d"
               .formatted(maxStep, sigma, quantizationStep));
     }
-    long totalRange =
-        computeSumRange(query, sumRange, dimension, rosterSize, sigma, quantizationStep);
+    long totalRange = computeSumRange(query, sumRange, dimension, sizes, sigma, quantizationStep);
     if (Modulus.of(modulus).getValue() <= totalRange) {
       throw new IllegalArgumentException("modulus must exceed " + totalRange + ", got " + modulus);
+    }
+    if (sumRange == SumRange.ROTATED
+        && new RotatedRange(
+                    dimension,
+                    sizes,
+                    quantizationStep,
+                    computeNoiseBound(rosterSize, sigma, quantizationStep))
+                .computeGrid(modulus)
+            < 1) {
+      throw new IllegalArgumentException(
+          "no modulus below 2^31 holds the sums of %d sites at dimension %d; lower max_patients or epsilon"
+              .formatted(rosterSize, dimension));
     }
     int minUploadBits = findMinUploadBits(sigma, quantizationStep, modulus);
     int maxUploadBits = Modulus.of(modulus).getBitWidth();
@@ -91,7 +108,8 @@ public record Calibration(
         modulus,
         uploadBits,
         Query.UPDATE,
-        SumRange.NARROW);
+        SumRange.NARROW,
+        SizeClasses.createUndeclared(rosterSize));
   }
 
   /** Computes the parameters of the hospital unit. */
@@ -105,13 +123,21 @@ public record Calibration(
     return compute(query, SumRange.NARROW, dimension, rosterSize, floor, allowance);
   }
 
+  /** Computes the parameters of a roster that declares no size classes. */
+  public static Calibration compute(
+      Query query, SumRange sumRange, int dimension, int rosterSize, int floor, long allowance) {
+    return compute(
+        query, sumRange, dimension, SizeClasses.createUndeclared(rosterSize), floor, allowance);
+  }
+
   /**
    * Returns the smallest sigma whose cost is within {@code allowance}, the smallest modulus that
    * any admissible step allows, and the smallest step and upload width for that modulus. Throws
    * IllegalArgumentException if sigma would exceed 2^26, or the modulus 2^31.
    */
   public static Calibration compute(
-      Query query, SumRange sumRange, int dimension, int rosterSize, int floor, long allowance) {
+      Query query, SumRange sumRange, int dimension, SizeClasses sizes, int floor, long allowance) {
+    int rosterSize = sizes.siteCount();
     checkSizes(dimension, rosterSize, floor);
     if (allowance < 1) {
       throw new IllegalArgumentException("allowance must be at least 1, got " + allowance);
@@ -121,7 +147,9 @@ public record Calibration(
     long minSigma =
         Math.max(
             computeCeilingSqrt(minVariance).longValueExact(),
-            PatientParameters.computeMinSigma(query, dimension, rosterSize));
+            sumRange == SumRange.ROTATED
+                ? 0
+                : PatientParameters.computeMinSigma(query, dimension, rosterSize));
     if (minSigma > DiscreteGaussian.MAX_SIGMA) {
       throw new IllegalArgumentException(
           "sigma %d at floor %d exceeds the limit of 2^26;".formatted(minSigma, floor)
@@ -129,8 +157,7 @@ public record Calibration(
     }
     int sigma = Math.max(MIN_SIGMA, (int) minSigma);
     long minSumRange =
-        computeSumRange(
-            query, sumRange, dimension, rosterSize, sigma, Quantizer.computeMaxStep(sigma));
+        computeSumRange(query, sumRange, dimension, sizes, sigma, Quantizer.computeMaxStep(sigma));
     int modulus =
         Modulus.findSmallestAbove(minSumRange)
             .orElseThrow(
@@ -151,7 +178,8 @@ public record Calibration(
         modulus,
         findMinUploadBits(sigma, step, modulus),
         query,
-        sumRange);
+        sumRange,
+        sizes);
   }
 
   /** Returns these parameters for payloads at the modulus's full width. */
@@ -165,7 +193,8 @@ public record Calibration(
         modulus,
         Modulus.of(modulus).getBitWidth(),
         query,
-        sumRange);
+        sumRange,
+        sizes);
   }
 
   /** Returns {@code max(8, minSites, ceil(floorFraction * checkedIn))}. */
@@ -211,8 +240,8 @@ public record Calibration(
   }
 
   /**
-   * Returns b: the whole roster's sum does not wrap if each site's values, before noise, are within
-   * this many units of a release.
+   * Returns b of a stored round: the whole roster's sum does not wrap if each site's values, before
+   * noise, are within this many units of a release.
    */
   public int getValueLimit() {
     return (modulus / 2 - (int) Math.ceil(computeNoiseBound(rosterSize, sigma, quantizationStep)))
@@ -253,8 +282,7 @@ public record Calibration(
         getStandardDeviation(siteCount) * (rootLength + TAIL_DEVIATIONS) + maxError * rootLength;
     double signalNorm =
         query.hasPatientUnit()
-            ? siteCount
-                * (PatientParameters.computeNormLimit(this) + rootLength / 2 / quantizationStep)
+            ? PatientParameters.computeSignalNorm(this, siteCount, rootLength)
             : siteCount * getBound() / quantizationStep;
     return Math.sqrt(squaredNorm) <= signalNorm + noiseNorm;
   }
@@ -267,6 +295,11 @@ public record Calibration(
   static long computeMaxSquaredNorm(int dimension) {
     long root = BigInteger.valueOf(4L * dimension).sqrt().longValueExact();
     return (computeIntegerTerm(dimension) + root) / 4;
+  }
+
+  RotatedRange createRotatedRange() {
+    return new RotatedRange(
+        dimension, sizes, quantizationStep, computeNoiseBound(rosterSize, sigma, quantizationStep));
   }
 
   private Optional<ModulusSwitch> findModulusSwitch() {
@@ -336,8 +369,12 @@ public record Calibration(
 
   /** Returns what the modulus must exceed; for updates, {@code floor(2 (M B / K + noiseBound))}. */
   private static long computeSumRange(
-      Query query, SumRange sumRange, int dimension, int rosterSize, int sigma, int step) {
+      Query query, SumRange sumRange, int dimension, SizeClasses sizes, int sigma, int step) {
+    int rosterSize = sizes.siteCount();
     double noiseBound = computeNoiseBound(rosterSize, sigma, step);
+    if (sumRange == SumRange.ROTATED) {
+      return new RotatedRange(dimension, sizes, step, noiseBound).computeSumRange();
+    }
     return query.hasPatientUnit()
         ? PatientParameters.computeSumRange(query, sumRange, rosterSize, noiseBound)
         : (long) (2 * (rosterSize * computeBound(dimension) / step + noiseBound));
@@ -357,7 +394,12 @@ public record Calibration(
     while (low < high) {
       int middle = (low + high) / 2;
       if (computeSumRange(
-              Query.UPDATE, SumRange.NARROW, dimension, rosterSize, sigma, 2 * middle + 1)
+              Query.UPDATE,
+              SumRange.NARROW,
+              dimension,
+              SizeClasses.createUndeclared(rosterSize),
+              sigma,
+              2 * middle + 1)
           < modulus) {
         high = middle;
       } else {

@@ -55,7 +55,7 @@ public final class CurvatureSum {
     }
     this.center = center;
     this.block = block;
-    squaredCenterNorm = SiteSum.sumSquares(center, 0, center.length);
+    squaredCenterNorm = SumBounds.sumSquares(center, 0, center.length);
     blockPositions = new int[center.length];
     Arrays.fill(blockPositions, -1);
     for (int position = 0; position < block.length; position++) {

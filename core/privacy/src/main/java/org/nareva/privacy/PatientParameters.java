@@ -1,8 +1,8 @@
 package org.nareva.privacy;
 
 /**
- * The formulas of {@link Calibration} under the patient unit. docs/design/patient-unit-proof.md has
- * them.
+ * The sensitivity of the patient unit, which docs/design/patient-unit-proof.md derives, and the
+ * ranges of its stored rounds. {@link RotatedRange} has those of new rounds.
  */
 final class PatientParameters {
   /** Rounding adds under 1 part in this many to the sensitivity. */
@@ -20,7 +20,7 @@ final class PatientParameters {
   /** For an average site. */
   private static final long MIN_GRADIENT_LIMIT = 18;
 
-  private static final long STATISTICS_RANGE = (1L << 31) - (1 << 20);
+  static final long MAX_RANGE = (1L << 31) - (1 << 20);
 
   /** At the largest grid, the smallest sigma gives a norm limit of about a quarter of this. */
   private static final long MIN_STATISTICS_NORM = 1 << 16;
@@ -34,6 +34,9 @@ final class PatientParameters {
    * noise, both in clip norms. B, and so the cost, remain those of the largest.
    */
   static int computeGrid(Calibration calibration) {
+    if (calibration.sumRange() == SumRange.ROTATED) {
+      return calibration.createRotatedRange().computeGrid(calibration.modulus());
+    }
     int maxGrid = computeMaxGrid(calibration.dimension());
     int minNorm = calibration.sumRange().getMinStatisticsNorm();
     if (calibration.query() != Query.PATIENT_STATISTICS || minNorm == 0) {
@@ -43,7 +46,7 @@ final class PatientParameters {
     return Math.clamp(normLimit / minNorm, 1, maxGrid);
   }
 
-  private static int computeMaxGrid(int dimension) {
+  static int computeMaxGrid(int dimension) {
     return GRID_RATIO * computeRootLength(dimension);
   }
 
@@ -67,12 +70,22 @@ final class PatientParameters {
     int factor = sumRange.getGradientFactor();
     long gradientRange = factor == 1 ? MIN_GRADIENT_RANGE : MIN_WIDE_GRADIENT_RANGE;
     return Math.max(
-        query == Query.PATIENT_STATISTICS ? STATISTICS_RANGE : gradientRange,
+        query == Query.PATIENT_STATISTICS ? MAX_RANGE : gradientRange,
         2 * (rosterSize * MIN_GRADIENT_LIMIT * factor + (long) Math.ceil(noiseBound)));
   }
 
-  /** Returns the L2 norm to which a sum is projected, in units of a release. */
-  static double computeNormLimit(Calibration calibration) {
+  /** Returns the largest L2 norm of the signal in a total, in units of a release. */
+  static double computeSignalNorm(Calibration calibration, int siteCount, double rootLength) {
+    double roundingNorm = rootLength / 2 / calibration.quantizationStep();
+    return calibration.sumRange() == SumRange.ROTATED
+        ? calibration.createRotatedRange().countPatients(calibration.modulus())
+                / calibration.getUnit()
+            + siteCount * (roundingNorm + 1)
+        : siteCount * (computeNormLimit(calibration) + roundingNorm);
+  }
+
+  /** Returns the L2 norm to which a stored round's sums were projected, in units of a release. */
+  private static double computeNormLimit(Calibration calibration) {
     int valueLimit = calibration.getValueLimit();
     return calibration.query() == Query.PATIENT_STATISTICS
         ? valueLimit - 1

@@ -42,7 +42,7 @@ public final class PatientSum {
    * @param centerIndices ascending coordinates of the public vector {@code center}
    */
   public PatientSum(int[] slotIndices, int[] centerIndices, double[] center) {
-    double norm = Math.sqrt(SiteSum.sumSquares(center, 0, center.length));
+    double norm = Math.sqrt(SumBounds.sumSquares(center, 0, center.length));
     centerNorm = norm > 0x1p-100 && norm < 0x1p100 ? norm : 0;
     int[] centerSlots = new int[center.length];
     Arrays.fill(centerSlots, -1);

@@ -14,8 +14,14 @@ public enum SumRange {
    */
   BUILT_IN_TRAINER(400_000, 20),
 
-  /** Holds any sum of 400,000 patients. Every round has the statistics query. */
-  WIDE(400_000, 1);
+  /** That of stored rounds of own trainers with wide_sums. Holds any sum of 400,000 patients. */
+  WIDE(400_000, 1),
+
+  /**
+   * That of the patient unit: each site has room for the {@link Rotation} of any sum of its {@link
+   * SizeClasses size class}. Every round has the statistics query.
+   */
+  ROTATED(0, 1);
 
   private final int minStatisticsNorm;
   private final int gradientFactor;

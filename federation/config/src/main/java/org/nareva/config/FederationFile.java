@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.nareva.config.NodePlan.Endpoint;
+import org.nareva.privacy.SizeClasses;
 
 /**
  * Everything that {@link Provisioner} needs to create a federation. Nodes are in roster order.
@@ -55,7 +56,11 @@ public record FederationFile(
           node.id());
     }
     settings.requireCalibration(
-        (int) nodes.stream().filter(node -> node.role() == Role.SITE).count());
+        SizeClasses.create(
+            nodes.stream()
+                .filter(node -> node.role() == Role.SITE)
+                .mapToInt(NodePlan::maxPatientCount)
+                .toArray()));
   }
 
   /**

@@ -10,6 +10,7 @@ import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.config.NodePlan.Endpoint;
+import org.nareva.privacy.PatientSum;
 
 /**
  * Converts the tables of a federation's TOML file. See docs/reference/configuration.md for the
@@ -106,7 +107,14 @@ final class FederationReader {
                         syntheticSeed,
                         hospitalIndex,
                         table.get("record_count", TomlValue::asInt, recordCount)));
-    return NodePlan.createSite(regionId, index, weight, records);
+    int maxPatientCount = table.get("max_patients", TomlValue::asInt, 0);
+    ConfigException.require(
+        maxPatientCount >= 0 && maxPatientCount <= PatientSum.MAX_PATIENT_COUNT,
+        "max_patients must be in [0, %d], not %d",
+        PatientSum.MAX_PATIENT_COUNT,
+        maxPatientCount);
+    return NodePlan.createSite(regionId, index, weight, records)
+        .withMaxPatientCount(maxPatientCount);
   }
 
   private List<NodePlan> readReplicas(TomlTable group, String groupId) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.nareva.privacy.PatientSum;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.RosterMember;
 import org.nareva.protocol.v1.Signed;
@@ -17,6 +18,7 @@ import org.nareva.protocol.v1.Signed;
  * @param group the region id of a site or regional replica, {@link Roster#NATIONAL_GROUP} for a
  *     national replica, otherwise empty
  * @param weight in (0, 1] for a site, otherwise 0
+ * @param maxPatientCount a site's size class under the patient unit, or 0 if it declares none
  * @param apiAddress present for aggregators and key holders
  * @param raftAddress present for aggregators
  * @param formerSigningKeys the keys that a site had in earlier rosters
@@ -26,6 +28,7 @@ public record Member(
     Role role,
     String group,
     double weight,
+    int maxPatientCount,
     @Nullable Address apiAddress,
     @Nullable Address raftAddress,
     ByteString certificateHash,
@@ -50,6 +53,13 @@ public record Member(
         "weight of %s is %s; a site's must be in (0, 1], and any other node's 0",
         id,
         weight);
+    ConfigException.require(
+        maxPatientCount >= 0
+            && maxPatientCount <= (role == Role.SITE ? PatientSum.MAX_PATIENT_COUNT : 0),
+        "max_patients of %s is %d; only a site has it, and at most %d",
+        id,
+        maxPatientCount,
+        PatientSum.MAX_PATIENT_COUNT);
     ConfigException.require(
         (apiAddress != null) == role.isServer() && (raftAddress != null) == role.isAggregator(),
         "addresses of %s do not match role %s",
@@ -120,6 +130,7 @@ public record Member(
         Role.valueOf(message.getRole()),
         message.getGroup(),
         message.getWeight(),
+        message.getMaxPatients(),
         message.getApiAddress().isEmpty() ? null : Address.parse(message.getApiAddress()),
         message.getRaftAddress().isEmpty() ? null : Address.parse(message.getRaftAddress()),
         message.getCertificateHash(),
@@ -135,6 +146,7 @@ public record Member(
         .setRole(role.name())
         .setGroup(group)
         .setWeight(weight)
+        .setMaxPatients(maxPatientCount)
         .setApiAddress(Objects.toString(apiAddress, ""))
         .setRaftAddress(Objects.toString(raftAddress, ""))
         .setCertificateHash(certificateHash)

@@ -16,6 +16,7 @@ public record NodePlan(
     Role role,
     String group,
     double weight,
+    int maxPatientCount,
     @Nullable Endpoint api,
     @Nullable Endpoint raft,
     @Nullable HttpConfig http,
@@ -49,7 +50,7 @@ public record NodePlan(
       String regionId, int index, double weight, RecordsConfig records) {
     String id = regionId + "-site-" + index;
     return new NodePlan(
-        id, Role.SITE, regionId, weight, null, null, null, Map.of(), Map.of(), records);
+        id, Role.SITE, regionId, weight, 0, null, null, null, Map.of(), Map.of(), records);
   }
 
   public static NodePlan createReplica(
@@ -58,17 +59,17 @@ public record NodePlan(
     String id = groupId + (isNational ? "-" : "-replica-") + index;
     Role role = isNational ? Role.NATIONAL : Role.REGION;
     HttpConfig http = new HttpConfig(httpListenAddress, null, null, null);
-    return new NodePlan(id, role, groupId, 0, api, raft, http, Map.of(), Map.of(), null);
+    return new NodePlan(id, role, groupId, 0, 0, api, raft, http, Map.of(), Map.of(), null);
   }
 
   public static NodePlan createKeyHolder(int index, Endpoint api) {
     String id = "keyholder-" + index;
-    return new NodePlan(id, Role.KEY_HOLDER, "", 0, api, null, null, Map.of(), Map.of(), null);
+    return new NodePlan(id, Role.KEY_HOLDER, "", 0, 0, api, null, null, Map.of(), Map.of(), null);
   }
 
   public static NodePlan createOperator() {
     return new NodePlan(
-        OPERATOR_ID, Role.OPERATOR, "", 0, null, null, null, Map.of(), Map.of(), null);
+        OPERATOR_ID, Role.OPERATOR, "", 0, 0, null, null, null, Map.of(), Map.of(), null);
   }
 
   Member createMember(Identity identity) {
@@ -77,6 +78,7 @@ public record NodePlan(
         role,
         group,
         weight,
+        maxPatientCount,
         api == null ? null : api.rosterAddress(),
         raft == null ? null : raft.rosterAddress(),
         Member.computeCertificateHash(identity.getCertificate()),
@@ -86,18 +88,57 @@ public record NodePlan(
   }
 
   public NodePlan withEndpoints(@Nullable Endpoint newApi, @Nullable Endpoint newRaft) {
-    return new NodePlan(id, role, group, weight, newApi, newRaft, http, apiDial, raftDial, records);
+    return new NodePlan(
+        id,
+        role,
+        group,
+        weight,
+        maxPatientCount,
+        newApi,
+        newRaft,
+        http,
+        apiDial,
+        raftDial,
+        records);
   }
 
   public NodePlan withHttp(HttpConfig newHttp) {
-    return new NodePlan(id, role, group, weight, api, raft, newHttp, apiDial, raftDial, records);
+    return new NodePlan(
+        id, role, group, weight, maxPatientCount, api, raft, newHttp, apiDial, raftDial, records);
   }
 
   public NodePlan withDial(Map<String, Address> newApiDial, Map<String, Address> newRaftDial) {
-    return new NodePlan(id, role, group, weight, api, raft, http, newApiDial, newRaftDial, records);
+    return new NodePlan(
+        id,
+        role,
+        group,
+        weight,
+        maxPatientCount,
+        api,
+        raft,
+        http,
+        newApiDial,
+        newRaftDial,
+        records);
+  }
+
+  public NodePlan withMaxPatientCount(int count) {
+    return new NodePlan(
+        id, role, group, weight, count, api, raft, http, apiDial, raftDial, records);
   }
 
   public NodePlan withRecords(double newWeight, RecordsConfig newRecords) {
-    return new NodePlan(id, role, group, newWeight, api, raft, http, apiDial, raftDial, newRecords);
+    return new NodePlan(
+        id,
+        role,
+        group,
+        newWeight,
+        maxPatientCount,
+        api,
+        raft,
+        http,
+        apiDial,
+        raftDial,
+        newRecords);
   }
 }

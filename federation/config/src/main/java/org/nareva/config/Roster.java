@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
+import org.nareva.privacy.SizeClasses;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Revocation;
 import org.nareva.protocol.v1.RosterDocument;
@@ -81,6 +82,7 @@ public final class Roster {
   private final List<Member> sites;
   private final List<Member> keyHolders;
   private final double totalWeight;
+  private final SizeClasses sizeClasses;
 
   private Roster(
       Signed signed, RosterDocument document, RootKeyChain rootKeys, List<Revocation> enforced) {
@@ -119,6 +121,7 @@ public final class Roster {
     regionIds = replicasByGroup.keySet().stream().filter(id -> !id.equals(NATIONAL_GROUP)).toList();
     declaredStandbys = document.getStandbysMap();
     hostIdsByRegion = Standbys.indexHosts(regionIds, declaredStandbys);
+    sizeClasses = SizeClasses.create(sites.stream().mapToInt(Member::maxPatientCount).toArray());
     totalWeight = sites.stream().map(Member::weight).reduce(0.0, Double::sum);
     validate();
   }
@@ -145,7 +148,7 @@ public final class Roster {
           siteCount,
           MAX_REGION_SITES);
     }
-    settings.requireCalibration(sites.size());
+    settings.requireCalibration(sizeClasses);
   }
 
   static Roster sign(
@@ -427,6 +430,10 @@ public final class Roster {
   /** Returns the sum of all sites' weights, added in roster order. */
   public double getTotalWeight() {
     return totalWeight;
+  }
+
+  public SizeClasses getSizeClasses() {
+    return sizeClasses;
   }
 
   private static Map<String, List<Member>> indexByGroup(List<Member> members) {

@@ -102,6 +102,13 @@ public final class RosterDraft {
     members.put(id, Member.fromMessage(site.toMessage().toBuilder().setGroup(regionId).build()));
   }
 
+  /** Sets a site's size class under the patient unit. 0 removes it. */
+  public void setMaxPatientCount(String id, int count) {
+    members.put(
+        id,
+        Member.fromMessage(getMember(id).toMessage().toBuilder().setMaxPatients(count).build()));
+  }
+
   /** Records the permanent id of a listed or removed site's hospital, such as a registry's. */
   public void setOrganization(String siteId, String organizationId) {
     additions.putSiteOrganizations(siteId, Member.requireId(organizationId));
@@ -201,7 +208,10 @@ public final class RosterDraft {
     Member current = getMember(next.id());
     RosterRules.requireSameGroup(current, next);
     RosterMember.Builder message =
-        next.toMessage().toBuilder().setWeight(current.weight()).clearFormerSigningKeys();
+        next.toMessage().toBuilder()
+            .setWeight(current.weight())
+            .setMaxPatients(current.maxPatientCount())
+            .clearFormerSigningKeys();
     if (current.role() == Role.SITE) {
       message
           .addAllFormerSigningKeys(current.formerSigningKeys())

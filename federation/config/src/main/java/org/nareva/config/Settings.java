@@ -13,6 +13,7 @@ import org.nareva.model.TrainingSettings;
 import org.nareva.model.hospital.HospitalOptimizer;
 import org.nareva.privacy.Budget;
 import org.nareva.privacy.Calibration;
+import org.nareva.privacy.SizeClasses;
 import org.nareva.privacy.SumRange;
 import org.nareva.records.FeatureMap;
 import org.nareva.records.RecordSchema;
@@ -183,10 +184,10 @@ public record Settings(
   }
 
   /** Throws IllegalArgumentException if no parameters are within the allowance and the limits. */
-  public Calibration computeCalibration(int valueCount, int rosterSize, int floor) {
-    SumRange range = unit == PrivacyUnit.PATIENT ? SumRange.WIDE : SumRange.NARROW;
+  public Calibration computeCalibration(int valueCount, SizeClasses sizes, int floor) {
+    SumRange range = unit == PrivacyUnit.PATIENT ? SumRange.ROTATED : SumRange.NARROW;
     return Calibration.compute(
-        unit.getQuery(), range, valueCount, rosterSize, floor, budget.getAllowance());
+        unit.getQuery(), range, valueCount, sizes, floor, budget.getAllowance());
   }
 
   /** Returns the map with which the built-in trainer reads records. */
@@ -204,13 +205,13 @@ public record Settings(
    * Requires a calibration at the smallest floor, where the noise is largest. A roster below that
    * floor passes, because none of its rounds gets a spec.
    */
-  void requireCalibration(int siteCount) {
+  void requireCalibration(SizeClasses sizes) {
     int floor = Calibration.computeFloor(minSites, floorFraction, 0);
-    if (floor > siteCount) {
+    if (floor > sizes.siteCount()) {
       return;
     }
     try {
-      computeCalibration(dimension, siteCount, floor);
+      computeCalibration(dimension, sizes, floor);
     } catch (IllegalArgumentException e) {
       throw new ConfigException("privacy: " + e.getMessage(), e);
     }

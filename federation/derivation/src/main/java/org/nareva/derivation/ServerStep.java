@@ -20,6 +20,7 @@ import org.nareva.model.nesterov.NesterovOptimizer;
 import org.nareva.model.patient.NewtonOptimizer;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Release;
+import org.nareva.privacy.SumRange;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Version;
 import org.nareva.tensors.FloatSource;
@@ -150,15 +151,20 @@ public final class ServerStep {
         previous,
         previousPaths,
         settings.dimension(),
-        _ -> openUpdate(),
+        this::openUpdate,
         description,
         nextPaths,
         deltaFile);
   }
 
-  /** Returns the server rate times the mean update, for one thread to read by chunk. */
-  private FloatSource openUpdate() {
+  /**
+   * Returns the server rate times the mean update, for one thread to read {@code segment} by chunk.
+   */
+  private FloatSource openUpdate(Segment segment) throws IOException {
     float scale = (float) (settings.serverRate() * getUnit() / rosterWeight);
+    if (calibration.sumRange() == SumRange.ROTATED) {
+      return new RotatedTotal(aggregate).restoreSegment(segment, scale);
+    }
     int[] sums = new int[Segment.CHUNK_LENGTH];
     return new FloatSource() {
       @Override
@@ -187,14 +193,18 @@ public final class ServerStep {
 
   /** As {@link #apply(Path)}. Overwrites the values of {@code previousState}. */
   public Checkpoint apply(FloatTensors previousState) throws IOException {
-    int[] sums = aggregate.toArray();
+    RotatedTotal.ScaledValues total =
+        calibration.sumRange() == SumRange.ROTATED
+            ? new RotatedTotal(aggregate).restoreAll()
+            : new RotatedTotal.ScaledValues(aggregate.toArray(), 1);
+    int[] sums = total.values();
     var step =
         new ServerOptimizer.Step(
             sums,
             settings.dimension(),
-            getUnit(),
+            getUnit() * total.factor(),
             rosterWeight,
-            calibration.getStandardDeviation(siteCount));
+            calibration.getStandardDeviation(siteCount) / total.factor());
     var turnout =
         new Turnout(
             listedTurnout.listedWeight() * estimateTrainedFraction(calibration, sums, siteCount),
@@ -202,7 +212,8 @@ public final class ServerStep {
     if (settings.optimizer() == Optimizer.NEWTON && mechanism >= RoundSpec.PATIENT_MECHANISM) {
       return NewtonOptimizer.applyStep(
           previousState,
-          step.aggregate(),
+          sums,
+          calibration.getUnit() * total.factor(),
           calibration,
           siteCount,
           turnout.remainingRounds(),

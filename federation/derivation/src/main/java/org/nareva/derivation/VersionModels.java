@@ -44,7 +44,11 @@ public final class VersionModels {
       // Formats 2 to 4 had another version 0, which their records do not name.
       return matchesCheckpoint(version, roster, settings.createBuiltInModel(), Privacy.PUBLIC)
           || (settings.optimizer() == Optimizer.CALIBRATED
-              && matchesCheckpoint(version, roster, CalibratedOptimizer.createInitial(settings.dimension()), Privacy.PUBLIC));
+              && matchesCheckpoint(
+                  version,
+                  roster,
+                  CalibratedOptimizer.createInitial(settings.dimension()),
+                  Privacy.PUBLIC));
     }
     // A roster names an initial model by its hash without a description.
     return matchesSuppliedModel(

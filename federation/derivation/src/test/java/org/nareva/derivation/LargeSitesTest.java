@@ -3,7 +3,6 @@ package org.nareva.derivation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,22 +11,27 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nareva.config.FederationFile;
 import org.nareva.config.Settings;
+import org.nareva.masking.Segment;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.copies.TrainingCopy;
 import org.nareva.model.evaluation.PrivateEvaluation;
 import org.nareva.model.patient.PatientTrainer;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Release;
-import org.nareva.privacy.TrustedSum;
+import org.nareva.privacy.Rotation;
+import org.nareva.privacy.SizeClasses;
+import org.nareva.privacy.SumBounds;
 import org.nareva.records.CsvRecords;
 import org.nareva.records.EncodedRecords;
 import org.nareva.tensors.FloatTensors;
-import org.opentest4j.MultipleFailuresError;
+import org.nareva.tensors.IntSource;
 
 /** Under the patient unit, each record has equal weight among 1,400 sites of unequal size. */
 class LargeSitesTest {
@@ -60,15 +64,19 @@ class LargeSitesTest {
             copy.isEmpty()
                 ? checkpoint.weights()
                 : TrainingCopy.read(Files.write(directory.resolve("copy"), copy.get()), DIMENSION);
-        long[] total = new long[Release.getLength(DIMENSION)];
-        new PatientTrainer(small, settings.records())
-            .computeSum(model)
-            .roundValues(
-                calibration,
-                (index, value) -> total[index] += (SITE_COUNT - LARGE_SITE_COUNT) * value);
-        new PatientTrainer(large, settings.records())
-            .computeSum(model)
-            .roundValues(calibration, (index, value) -> total[index] += LARGE_SITE_COUNT * value);
+        long[] total =
+            new PatientTrainer(small, settings.records())
+                .computeSum(model)
+                .roundValues(calibration, 0);
+        long[] largeSum =
+            new PatientTrainer(large, settings.records())
+                .computeSum(model)
+                .roundValues(calibration, 0);
+        Arrays.setAll(
+            total,
+            index ->
+                (SITE_COUNT - LARGE_SITE_COUNT) * total[index]
+                    + LARGE_SITE_COUNT * largeSum[index]);
         double deviation = calibration.getStandardDeviation(SITE_COUNT);
         int[] aggregate =
             Arrays.stream(total)
@@ -95,63 +103,66 @@ class LargeSitesTest {
         .isCloseTo(expectedRate, within(0.005f));
   }
 
-  @Test
-  void ownTrainersLargestSumIsNeitherClampedNorProjected() throws IOException {
-    assertThat(computeReleasedNorm(400_000)).isEqualTo(400_000);
-  }
-
-  /** Its sum is 50 times that of a site of 20,000, once the model predicts their mean risk. */
-  @Test
-  void builtInTrainersSiteOfAMillionPatientsKeepsItsWeight() throws IOException {
-    Settings settings =
-        loadSettings("[records]\npatient_id = 'id'\nlabel = 'y'\ncategorical = ['ward']\n");
-    Calibration calibration = selectCalibration(settings);
+  /** Both steps get a total whose one value, without the rotation, exceeds 32 bits. */
+  @ParameterizedTest
+  @CsvSource({"0, 400000", "2000000, 2000000"})
+  void ownTrainersSumOfAlignedPatientsKeepsItsWeight(int size, int patientCount)
+      throws IOException {
+    Settings settings = loadSettings("optimizer = 'averaging'\nserver_rate = 1\nclip_norm = 1");
+    int[] sizes = new int[SITE_COUNT];
+    Arrays.fill(sizes, size);
+    Calibration calibration =
+        settings.computeCalibration(DIMENSION, SizeClasses.create(sizes), SITE_COUNT);
     double[] sum = new double[Release.getLength(DIMENSION)];
-    try (EncodedRecords records = encodeRecords(settings, 20_000, /* positiveInterval= */ 4)) {
-      var trainer = new PatientTrainer(records, settings.records());
-      Checkpoint initial = settings.createBuiltInModel();
-      trainer.computeSum(initial.weights()).addTo(sum);
-      int[] aggregate =
-          Arrays.stream(sum)
-              .mapToInt(value -> (int) (SITE_COUNT * value / calibration.getUnit()))
-              .toArray();
-      Checkpoint next =
-          ServerStep.createUnweighted(settings, calibration, aggregate, SITE_COUNT, 5)
-              .apply(initial.optimizerState());
-      Arrays.fill(sum, 0);
-      trainer.computeSum(next.weights()).addTo(sum);
-    }
-    int norm = (int) (50 * Math.sqrt(Arrays.stream(sum).map(value -> value * value).sum()));
+    sum[7] = patientCount;
+    var rotation = new Rotation(sum.length);
+    rotation.rotateSpan(rotation.findSpan(0), sum, 0);
+    var bounds = new SumBounds(calibration, size, 1, (double) patientCount * patientCount);
+    int[] aggregate =
+        Arrays.stream(sum)
+            .mapToInt(
+                value ->
+                    (int) (SITE_COUNT * bounds.roundValue(value) / calibration.quantizationStep()))
+            .toArray();
 
-    assertThat(computeReleasedNorm(norm)).isEqualTo(norm);
+    float[] weights =
+        ServerStep.createUnweighted(settings, calibration, aggregate, SITE_COUNT, 5)
+            .apply(settings.createBuiltInModel().optimizerState())
+            .weights()
+            .values();
+
+    assertThat(patientCount * (double) SITE_COUNT / calibration.getUnit())
+        .isGreaterThan(Integer.MAX_VALUE);
+    assertThat((double) weights[7]).isCloseTo(patientCount, withinPercentage(0.01));
+    float[] streamed = new float[1];
+    new RotatedTotal(IntSource.wrap(aggregate))
+        .restoreSegment(new Segment(0, 0, DIMENSION), calibration.getUnit() / SITE_COUNT)
+        .read(7, streamed, 0, 1);
+    assertThat((double) streamed[0]).isCloseTo(patientCount, withinPercentage(0.01));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a site's share of the modulus holds only 400,000 clip norms",
-      withExceptions = MultipleFailuresError.class)
-  void ownTrainersSumOfTwoMillionAlignedPatientsKeepsItsWeight() throws IOException {
-    double norm = computeReleasedNorm(2_000_000);
+  void eachSegmentIsRestoredAsInTheWholeTotal() throws IOException {
+    int[] aggregate = new Random(1).ints(2 * Segment.LENGTH + 4096, -1000, 1000).toArray();
+    var total = new RotatedTotal(IntSource.wrap(aggregate));
+    float[] streamed = new float[aggregate.length];
 
-    assertSoftly(softly -> softly.assertThat(norm).isCloseTo(2_000_000, withinPercentage(1)));
-  }
+    for (Segment segment : Segment.split(aggregate.length)) {
+      total
+          .restoreSegment(segment, 1)
+          .read(segment.start(), streamed, segment.start(), segment.length());
+    }
 
-  /** Returns, in clip norms, what the statistics query keeps of a sum of identical patients. */
-  private double computeReleasedNorm(int patientCount) throws IOException {
-    Calibration calibration = selectCalibration(loadSettings(""));
-    var kernels = new TrustedSum(calibration, 1, 1);
-    float[] sum = {patientCount};
-    int[] remainder = new int[1];
-    int[] quotient = new int[1];
-    kernels.splitChunk(sum, 1, kernels.computeSquaredNorm(sum, 1), remainder, quotient);
-    return ((double) quotient[0] * calibration.quantizationStep() + remainder[0])
-        / calibration.getGrid();
+    int[] whole = total.restoreAll().values();
+    assertThat(
+            IntStream.range(0, whole.length).filter(i -> Math.abs(whole[i] - streamed[i]) > 0.501))
+        .isEmpty();
   }
 
   private static Calibration selectCalibration(Settings settings) {
     return settings.computeCalibration(
         DIMENSION,
-        SITE_COUNT,
+        SizeClasses.createUndeclared(SITE_COUNT),
         Calibration.computeFloor(settings.minSites(), settings.floorFraction(), SITE_COUNT));
   }
 

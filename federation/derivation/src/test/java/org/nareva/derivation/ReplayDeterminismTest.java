@@ -1,7 +1,5 @@
 package org.nareva.derivation;
 
-import org.nareva.model.hospital.CalibratedOptimizer;
-import org.nareva.records.RecordSchema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,12 +31,14 @@ import org.nareva.model.Checkpoint;
 import org.nareva.model.ModelDescription.Privacy;
 import org.nareva.model.TrainingSettings;
 import org.nareva.model.copies.TrainingCopy;
+import org.nareva.model.hospital.CalibratedOptimizer;
 import org.nareva.privacy.Budget;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Query;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Spec;
 import org.nareva.protocol.v1.Version;
+import org.nareva.records.RecordSchema;
 import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
 
@@ -51,7 +51,12 @@ class ReplayDeterminismTest {
   private static final int DIMENSION = 70_001;
   private static final int ROUND_COUNT = 4;
   private static final List<String> EXPECTED_CHECKSUMS =
-      List.of("AVERAGING 057718ad", "CALIBRATED 9afacba4", "NESTEROV d1a32d26", "NEWTON e2528e43", "HOSPITAL de500a46");
+      List.of(
+          "AVERAGING 057718ad",
+          "CALIBRATED 9afacba4",
+          "NESTEROV d1a32d26",
+          "NEWTON ec41ab5b",
+          "HOSPITAL be4b5511");
 
   /** NESTEROV and CALIBRATED stand for the steps of format 4, under either unit. */
   private static final List<String> STEP_NAMES =
@@ -62,7 +67,12 @@ class ReplayDeterminismTest {
   @BeforeAll
   static void writeInputs() throws IOException {
     for (String name : STEP_NAMES) {
-      Optimizer optimizer = switch (name) { case "NESTEROV" -> Optimizer.NEWTON; case "HOSPITAL" -> Optimizer.CALIBRATED; default -> Optimizer.valueOf(name); };
+      Optimizer optimizer =
+          switch (name) {
+            case "NESTEROV" -> Optimizer.NEWTON;
+            case "HOSPITAL" -> Optimizer.CALIBRATED;
+            default -> Optimizer.valueOf(name);
+          };
       PrivacyUnit unit = optimizer == Optimizer.NEWTON ? PrivacyUnit.PATIENT : PrivacyUnit.HOSPITAL;
       var settings =
           new Settings(

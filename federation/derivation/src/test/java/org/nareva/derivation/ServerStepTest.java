@@ -1,6 +1,5 @@
 package org.nareva.derivation;
 
-import org.nareva.model.hospital.SlopeQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -26,6 +25,7 @@ import org.nareva.model.ServerOptimizer;
 import org.nareva.model.TrainingSettings;
 import org.nareva.model.hospital.InterceptQuery;
 import org.nareva.model.hospital.RiskCalibration;
+import org.nareva.model.hospital.SlopeQuery;
 import org.nareva.privacy.Budget;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Release;
@@ -89,7 +89,8 @@ class ServerStepTest {
       Checkpoint next = settings.createBuiltInModel();
       for (int remainingRounds = 4; remainingRounds >= 0; remainingRounds--) {
         next =
-            ServerStep.createUnweighted(settings, calibration, aggregate, SITE_COUNT, remainingRounds)
+            ServerStep.createUnweighted(
+                    settings, calibration, aggregate, SITE_COUNT, remainingRounds)
                 .apply(next.optimizerState());
       }
 
@@ -116,7 +117,8 @@ class ServerStepTest {
       Checkpoint next = roster.getSettings().createBuiltInModel();
       for (int step = 0; step < 2; step++) {
         next =
-            ServerStep.create(roster, spec, IntSource.wrap(new int[spec.getPaddedLength()]), headers)
+            ServerStep.create(
+                    roster, spec, IntSource.wrap(new int[spec.getPaddedLength()]), headers)
                 .apply(next.optimizerState());
       }
       areFinal.add(

@@ -227,7 +227,7 @@ public final class RoundSpec {
                 isStoredPatientRound
                     ? computeStoredCalibration(roster, query, floor)
                     : settings.computeCalibration(
-                        settings.dimension(), roster.getSites().size(), floor));
+                        settings.dimension(), roster.getSizeClasses(), floor));
     if (mechanism == FORMAT_1_MECHANISM) {
       calibration = calibration.withoutModulusSwitch();
     }
@@ -279,7 +279,7 @@ public final class RoundSpec {
         roster,
         checkedIn,
         floor ->
-            roster.getSettings().computeCalibration(dimension, roster.getSites().size(), floor));
+            roster.getSettings().computeCalibration(dimension, roster.getSizeClasses(), floor));
   }
 
   /** Under mechanisms 3 to 5, the patient unit's ranges depended on the roster. */

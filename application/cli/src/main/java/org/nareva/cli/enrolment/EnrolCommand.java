@@ -161,7 +161,7 @@ final class EnrolCommand {
       }
       double siteWeight = isSite ? Objects.requireNonNullElse(weight, 1.0) : 0;
       return new NodePlan(
-          id, role, group, siteWeight, api, raft, http, Map.of(), Map.of(), createRecords());
+          id, role, group, siteWeight, 0, api, raft, http, Map.of(), Map.of(), createRecords());
     }
 
     private @Nullable RecordsConfig createRecords() {

@@ -124,6 +124,14 @@ final class RosterCommand {
     Map<String, String> standbysByRegion = new LinkedHashMap<>();
 
     @Option(
+        names = "--max-patients",
+        arity = "1..*",
+        paramLabel = "ID=COUNT",
+        description =
+            "The most patients that a site may have under the patient unit. It is public.")
+    Map<String, Integer> maxPatientCountsBySite = new LinkedHashMap<>();
+
+    @Option(
         names = "--revoke",
         arity = "1..*",
         paramLabel = "ID",
@@ -173,6 +181,7 @@ final class RosterCommand {
       removedIds.forEach(draft::removeMember);
       removedRegionIds.forEach(draft::removeRegion);
       added.forEach(draft::addMember);
+      maxPatientCountsBySite.forEach(draft::setMaxPatientCount);
       organizationsBySite.forEach(draft::setOrganization);
       standbysByRegion.forEach(
           (id, list) ->

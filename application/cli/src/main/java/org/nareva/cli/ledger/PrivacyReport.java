@@ -215,12 +215,14 @@ final class PrivacyReport {
 
   private String renderResources() {
     long releaseCount = BudgetStatus.create(policy, settings, 0, Instant.EPOCH).remainingReleases();
-    int rosterSize = roster.getSites().size();
     Calibration widest =
         LifetimeSpend.FloorRange.create(roster, policy.minSites())
             .streamFloors()
             .boxed()
-            .map(floor -> settings.computeCalibration(settings.dimension(), rosterSize, floor))
+            .map(
+                floor ->
+                    settings.computeCalibration(
+                        settings.dimension(), roster.getSizeClasses(), floor))
             .max(
                 Comparator.comparingInt(Calibration::uploadBits)
                     .thenComparingInt(Calibration::modulus))

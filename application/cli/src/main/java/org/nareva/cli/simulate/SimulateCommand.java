@@ -134,13 +134,13 @@ final class SimulateCommand implements Callable<Integer> {
           && source instanceof EncodedRecords records) {
         printWarnings(path, records);
       }
-      sites.add(new TrainingSimulation.Site(source, plan.weight()));
+      sites.add(new TrainingSimulation.Site(source, plan.weight(), plan.maxPatientCount()));
     }
     var simulation =
         new TrainingSimulation(
             settings,
             sites,
-            rosterSites.stream().mapToDouble(NodePlan::weight).summaryStatistics(),
+            rosterSites,
             initial == null
                 ? settings.createBuiltInModel()
                 : ServerOptimizer.createInitial(initial.readValues()),

@@ -4,10 +4,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.DoubleSummaryStatistics;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLongArray;
+import org.nareva.config.NodePlan;
 import org.nareva.config.Settings;
 import org.nareva.derivation.ServerStep;
 import org.nareva.masking.Keystream;
@@ -18,6 +18,7 @@ import org.nareva.model.hospital.ReadmissionTrainer;
 import org.nareva.model.patient.PatientTrainer;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Release;
+import org.nareva.privacy.SizeClasses;
 import org.nareva.records.RecordSource;
 import org.nareva.records.TimeBudget;
 import org.nareva.tensors.FloatTensors;
@@ -28,29 +29,32 @@ import org.nareva.tensors.FloatTensors;
  * drawn, and scaled to the deviation of the total.
  */
 final class TrainingSimulation {
-  /** {@code weight} is the site's in the roster. */
-  record Site(RecordSource records, double weight) {}
+  /** {@code weight} and {@code maxPatientCount} are the site's in the roster. */
+  record Site(RecordSource records, double weight, int maxPatientCount) {}
 
   private final Settings settings;
   private final List<Site> sites;
-  private final DoubleSummaryStatistics rosterWeights;
+  private final double rosterWeight;
+  private final SizeClasses sizeClasses;
   private final Path copyFile;
   private Checkpoint checkpoint;
   private long round;
 
   /**
-   * {@code rosterWeights} include the sites that take no part. {@code copyFile} is overwritten in
+   * {@code rosterSites} include the sites that take no part. {@code copyFile} is overwritten in
    * each round.
    */
   TrainingSimulation(
       Settings settings,
       List<Site> sites,
-      DoubleSummaryStatistics rosterWeights,
+      List<NodePlan> rosterSites,
       Checkpoint initial,
       Path copyFile) {
     this.settings = settings;
     this.sites = sites;
-    this.rosterWeights = rosterWeights;
+    rosterWeight = rosterSites.stream().mapToDouble(NodePlan::weight).sum();
+    sizeClasses =
+        SizeClasses.create(rosterSites.stream().mapToInt(NodePlan::maxPatientCount).toArray());
     this.copyFile = copyFile;
     checkpoint = initial;
   }
@@ -62,13 +66,13 @@ final class TrainingSimulation {
     Calibration calibration =
         settings.computeCalibration(
             settings.dimension(),
-            (int) rosterWeights.getCount(),
+            sizeClasses,
             Calibration.computeFloor(settings.minSites(), settings.floorFraction(), sites.size()));
     FloatTensors model =
         copy.isEmpty()
             ? checkpoint.weights()
             : TrainingCopy.read(Files.write(copyFile, copy.get()), settings.dimension());
-    var sum = new AtomicLongArray(Release.getLength(settings.dimension()));
+    long[] sum = new long[Release.getLength(settings.dimension())];
     sites.parallelStream().forEach(site -> addContribution(site, model, calibration, sum));
 
     int[] aggregate =
@@ -81,7 +85,7 @@ final class TrainingSimulation {
       aggregate[index] =
           (int)
               Math.rint(
-                  (double) sum.get(index) / calibration.quantizationStep()
+                  (double) sum[index] / calibration.quantizationStep()
                       + noiseFactor * aggregate[index]);
     }
     checkpoint =
@@ -91,7 +95,7 @@ final class TrainingSimulation {
                 aggregate,
                 sites.size(),
                 sites.stream().mapToDouble(Site::weight).sum(),
-                rosterWeights.getSum(),
+                rosterWeight,
                 settings.countRounds() - round)
             .apply(checkpoint.optimizerState())
             .withDescription(
@@ -101,33 +105,30 @@ final class TrainingSimulation {
   }
 
   /** {@code sum} is in grid units. */
-  private void addContribution(
-      Site site, FloatTensors model, Calibration calibration, AtomicLongArray sum) {
+  private void addContribution(Site site, FloatTensors model, Calibration calibration, long[] sum) {
     try {
       if (calibration.query().hasPatientUnit()) {
-        new PatientTrainer(site.records(), settings.records())
-            .computeSum(model)
-            .roundValues(calibration, (index, value) -> addValue(sum, index, value));
+        long[] rounded =
+            new PatientTrainer(site.records(), settings.records())
+                .computeSum(model)
+                .roundValues(calibration, site.maxPatientCount());
+        synchronized (sum) {
+          Arrays.setAll(sum, index -> sum[index] + rounded[index]);
+        }
         return;
       }
       float[] update =
           new ReadmissionTrainer(
                   site.records(), settings.records(), settings.training(), settings::clipNorm)
               .computeUpdate(model, round, TimeBudget.createUnlimited());
-      int[] rounded = new int[sum.length()];
+      int[] rounded = new int[sum.length];
       Release.roundUpdate(
           rounded, update, settings.clipNorm(), site.weight(), Keystream.createSecret());
-      for (int index = 0; index < update.length; index++) {
-        addValue(sum, index, rounded[index]);
+      synchronized (sum) {
+        Arrays.setAll(sum, index -> sum[index] + rounded[index]);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-  }
-
-  private static void addValue(AtomicLongArray sum, int index, long value) {
-    if (value != 0) {
-      sum.addAndGet(index, value);
     }
   }
 }

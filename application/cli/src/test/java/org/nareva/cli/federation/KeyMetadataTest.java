@@ -173,6 +173,7 @@ class KeyMetadataTest {
               each.role(),
               each.group(),
               each.weight(),
+              each.maxPatientCount(),
               each.apiAddress(),
               each.raftAddress(),
               each.certificateHash(),

@@ -16,8 +16,6 @@ import org.nareva.config.Provisioner;
 import org.nareva.config.RecordsConfig;
 import org.nareva.config.Role;
 import org.nareva.config.Settings;
-import org.nareva.model.hospital.SlopeQuery;
-import org.nareva.tensors.Safetensors;
 import tools.jackson.databind.JsonNode;
 
 class RiskCalibrationTest {
@@ -76,7 +74,8 @@ class RiskCalibrationTest {
   }
 
   @Test
-  void earlyAndLastVersionsHaveACalibratedSlopeAndPassTheAudit(@TempDir Path directory) throws Exception {
+  void earlyAndLastVersionsHaveACalibratedSlopeAndPassTheAudit(@TempDir Path directory)
+      throws Exception {
     Path csv = writeRecords(directory);
     Path nodes = directory.resolve("federation");
     Path model = directory.resolve("model");

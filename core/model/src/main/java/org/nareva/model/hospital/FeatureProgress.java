@@ -7,9 +7,9 @@ import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.MetadataNumbers;
 
 /**
- * The scalars that turn the hospital unit's running sum into weights. The rate
- * multiplies the whole sum and falls as the sum grows (dual averaging), so every version has
- * weights of a useful size with about the same noise.
+ * The scalars that turn the hospital unit's running sum into weights. The rate multiplies the whole
+ * sum and falls as the sum grows (dual averaging), so every version has weights of a useful size
+ * with about the same noise.
  *
  * @param roundCount rounds, each counted by the share of the squared clip norm that features had
  * @param pathLength the largest norm that the sum could have without noise

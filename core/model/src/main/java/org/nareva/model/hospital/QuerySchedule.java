@@ -59,7 +59,9 @@ record QuerySchedule(double interceptVariance, double gainVariance, double noise
 
   private static final double MAX_FINAL_FRACTION = 0.4;
 
-  /** The part of the rounds with fixed features in which the intercept has more than a small share. */
+  /**
+   * The part of the rounds with fixed features in which the intercept has more than a small share.
+   */
   private static final double INTERCEPT_ROUND_FRACTION = 0.6;
 
   /**
@@ -75,12 +77,14 @@ record QuerySchedule(double interceptVariance, double gainVariance, double noise
           new InterceptQuery(1 - MIN_SHARE, chooseScale(interceptVariance)),
           new InterceptQuery(MIN_SHARE, 1));
     }
-    boolean isFinal = remainingRounds >= 1 && remainingRounds <= Math.min(2, roundCount / PLAN_PER_FINAL_ROUND);
+    boolean isFinal =
+        remainingRounds >= 1 && remainingRounds <= Math.min(2, roundCount / PLAN_PER_FINAL_ROUND);
     if (!isFinal && Math.max(1, remainingRounds) > finalRounds) {
       double maxShare =
           stepCount < EARLY_FRACTION * roundCount
               ? EARLY_SHARE
-              : Math.clamp(TRACKING_SHARE_BY_PRECISION / noiseVariance, 2 * MIN_SHARE, MAX_TRACKING_SHARE);
+              : Math.clamp(
+                  TRACKING_SHARE_BY_PRECISION / noiseVariance, 2 * MIN_SHARE, MAX_TRACKING_SHARE);
       return new Queries(
           chooseQuery(interceptVariance, maxShare),
           chooseQuery(gainVariance, SLOPE_WEIGHT * maxShare));

@@ -56,14 +56,18 @@ final class ScoreHistogram {
         * (predicted * (1 - predicted) / curvature);
   }
 
-  /** Returns the calibration slope's logarithm, by one Newton step. It is 0 for a constant score. */
+  /**
+   * Returns the calibration slope's logarithm, by one Newton step. It is 0 for a constant score.
+   */
   double estimateSlopeError() {
     int[] bins = listBins();
     double[] moments = sumMoments(bins, fitIntercept(bins, 1), 1);
     double meanLogit = moments[3] / moments[2];
     double information = moments[4] - meanLogit * moments[3];
     double gradient = positiveLogitSum - moments[1] - meanLogit * (positiveCount - moments[0]);
-    return information > MIN_INFORMATION ? Math.log(Math.max(MIN_SLOPE, 1 + gradient / information)) : 0;
+    return information > MIN_INFORMATION
+        ? Math.log(Math.max(MIN_SLOPE, 1 + gradient / information))
+        : 0;
   }
 
   /** Returns the intercept at which {@code slope} times the log-odds predicts the observed rate. */

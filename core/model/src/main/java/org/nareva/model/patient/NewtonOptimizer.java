@@ -57,23 +57,24 @@ public final class NewtonOptimizer {
    * Returns the next weights and state, and may overwrite the values of {@code previous}. The state
    * of any other optimizer starts a run, and must begin with its published weights.
    *
+   * @param aggregate the total without its rotation, in multiples of {@code unit} clip norms
    * @param schema null for synthetic records
    */
   public static Checkpoint applyStep(
       FloatTensors previous,
       int[] aggregate,
+      double unit,
       Calibration calibration,
       int siteCount,
       long remainingRounds,
       @Nullable RecordSchema schema)
       throws InvalidTensorFileException {
-    double unit = calibration.getUnit();
     var optimizer =
         new NewtonOptimizer(
             new RoundLayout(calibration.dimension(), schema),
             aggregate,
             unit,
-            unit * calibration.getStandardDeviation(siteCount),
+            calibration.getUnit() * calibration.getStandardDeviation(siteCount),
             remainingRounds);
     return previous.metadata().containsKey(NewtonState.METADATA_KEY)
         ? optimizer.applyNewtonRound(previous)

@@ -188,7 +188,8 @@ class HospitalOptimizerTest {
         Safetensors.writeFloats(output, checkpoint.optimizerState());
       }
     }
-    assertThat(HexFormat.of().formatHex(digest.digest())).isEqualTo("dc09db872cd3ec6b892f84136069e697f884bce2fdc3b9b6aaad8aa393de1d5b");
+    assertThat(HexFormat.of().formatHex(digest.digest()))
+        .isEqualTo("dbc8494a87b0ea3b05dc82d5793b6af324fe3d4ac44d239a3804be8d1418de11");
   }
 
   @ParameterizedTest

@@ -238,12 +238,8 @@ class EvaluationQueryTest {
       EvaluationQuery query, HeldOutSum sum, Random random, double noise, double patientSize)
       throws IOException {
     double[] total = new double[query.getLength()];
-    sum.computeTotal()
-        .roundValues(
-            CALIBRATION,
-            (index, value) ->
-                total[index] =
-                    (double) value / CALIBRATION.getGrid() + noise * random.nextGaussian());
+    sum.computeTotal().addTo(total);
+    Arrays.setAll(total, index -> total[index] + noise * random.nextGaussian());
     return query.estimateQuality(total, noise, patientSize).groups().getFirst();
   }
 }

@@ -1,7 +1,5 @@
 package org.nareva.model.patient;
 
-import java.util.Objects;
-import org.nareva.model.evaluation.Evaluation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -13,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -27,6 +26,7 @@ import org.nareva.model.Checkpoint;
 import org.nareva.model.ModelFile;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.copies.TrainingCopy;
+import org.nareva.model.evaluation.Evaluation;
 import org.nareva.model.evaluation.PrivateEvaluation;
 import org.nareva.model.fitting.FineTuning;
 import org.nareva.privacy.Calibration;
@@ -345,6 +345,7 @@ class NewtonOptimizerTest {
     return NewtonOptimizer.applyStep(
         Safetensors.readFloats(new ByteArrayInputStream(state.toByteArray()), state.size()),
         aggregate,
+        CALIBRATION.getUnit(),
         CALIBRATION,
         SITE_COUNT,
         remainingRounds,

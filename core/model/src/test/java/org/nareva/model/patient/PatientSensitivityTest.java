@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.nareva.model.ModelFile;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Query;
-import org.nareva.privacy.Release;
+import org.nareva.privacy.SizeClasses;
 import org.nareva.privacy.SumRange;
 import org.nareva.records.CsvRecords;
 import org.nareva.records.EncodedRecords;
@@ -138,24 +138,25 @@ class PatientSensitivityTest {
     try (EncodedRecords first = encodeLines(lines);
         EncodedRecords second = encodeLines(neighbor)) {
       for (int trial = 0; trial < 24; trial++) {
-        // With a large allowance or roster, the projection is active.
+        // With a small size class, the projection is active.
+        int size = trial < 16 ? 0 : 1 + random.nextInt(8);
+        int[] sizes = new int[random.nextBoolean() ? 8 : 1400];
+        sizes[0] = size;
         Calibration calibration =
             Calibration.compute(
                 Query.PATIENT_STATISTICS,
-                trial < 16 ? SumRange.NARROW : SumRange.WIDE,
+                SumRange.ROTATED,
                 DIMENSION,
-                random.nextBoolean() ? 8 : 1400,
+                SizeClasses.create(sizes),
                 8,
                 1L << random.nextInt(30, 52));
         FloatTensors model =
             createModel(random, /* hasEncoding= */ trial % 4 != 0, /* isExtreme= */ trial % 4 == 3);
-        long[] difference = new long[Release.getLength(DIMENSION)];
-        new PatientTrainer(first, SCHEMA)
-            .computeSum(model)
-            .roundValues(calibration, (index, value) -> difference[index] += value);
-        new PatientTrainer(second, SCHEMA)
-            .computeSum(model)
-            .roundValues(calibration, (index, value) -> difference[index] -= value);
+        long[] difference =
+            new PatientTrainer(first, SCHEMA).computeSum(model).roundValues(calibration, size);
+        long[] other =
+            new PatientTrainer(second, SCHEMA).computeSum(model).roundValues(calibration, size);
+        Arrays.setAll(difference, index -> difference[index] - other[index]);
         double norm =
             Math.sqrt(Arrays.stream(difference).asDoubleStream().map(value -> value * value).sum());
         maxChange = Math.max(maxChange, norm / calibration.getBound());

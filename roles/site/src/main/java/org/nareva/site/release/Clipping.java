@@ -2,17 +2,21 @@ package org.nareva.site.release;
 
 import java.io.IOException;
 import java.util.Arrays;
+import org.nareva.config.Member;
 import org.nareva.masking.Keystream;
 import org.nareva.masking.Mask;
+import org.nareva.masking.Ring;
 import org.nareva.masking.Segment;
-import org.nareva.masking.Vectors;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.RandomRounding;
 import org.nareva.privacy.Release;
+import org.nareva.privacy.Rotation;
 import org.nareva.privacy.SiteSum;
-import org.nareva.privacy.TrustedSum;
+import org.nareva.privacy.SumBounds;
 import org.nareva.tensors.FloatSource;
 import org.nareva.tensors.SegmentPool;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Bounds and rounds a trainer's result in passes over its segments. The time of these methods can
@@ -20,6 +24,7 @@ import org.nareva.tensors.SegmentPool;
  * the release is built.
  */
 public final class Clipping {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Clipping.class);
   private static final String DITHER_LABEL = "nareva/release-dither/v1";
 
   private interface ChunkNorm {
@@ -72,39 +77,73 @@ public final class Clipping {
 
   /** Bounds the sum of an own trainer that is trusted to have clipped each patient's term. */
   public static RoundedUpdate projectTrustedSum(
-      FloatSource sum, Calibration calibration, double clipNorm, double weight) throws IOException {
-    var kernels = new TrustedSum(calibration, clipNorm, weight);
-    double squaredNorm =
-        computeSquaredNorm(
-            sum,
-            (values, count) ->
-                Vectors.isFinite(values, count)
-                    ? kernels.computeSquaredNorm(values, count)
-                    : Double.NaN);
-    RoundedUpdate.Source source =
-        _ -> {
-          float[] values = new float[Mask.GROUP_LENGTH];
-          return (start, count, remainders, quotients) -> {
-            readPadded(sum, start, count, values);
-            kernels.splitChunk(values, count, squaredNorm, remainders, quotients);
-          };
-        };
-    return RoundedUpdate.scanSource(
-        source, sum.getLength(), /* hasQuotients= */ true, Keystream.createSecret());
+      FloatSource sum, Calibration calibration, double clipNorm, Member site) throws IOException {
+    double squaredNorm = computeSquaredNorm(sum, Clipping::sumSquares);
+    var bounds =
+        new SumBounds(calibration, site.maxPatientCount(), site.weight() / clipNorm, squaredNorm);
+    var rotation = new Rotation(Release.getLength(sum.getLength()));
+    return scanSum(
+        segment -> {
+          Rotation.Span span = rotation.findSpan(segment.start());
+          double[] rotated = readSpan(sum, span);
+          rotation.rotateSpan(span, rotated, 0);
+          return (start, count, remainders, quotients) ->
+              bounds.splitValues(rotated, start - span.start(), count, remainders, quotients);
+        },
+        sum.getLength(),
+        bounds,
+        site);
   }
 
   /** Stores a sparse sum densely, so that the time to read it does not depend on its sparsity. */
-  public static RoundedUpdate projectSparseSum(SiteSum sum, Calibration calibration)
+  public static RoundedUpdate projectSparseSum(SiteSum sum, Calibration calibration, Member site)
       throws IOException {
-    int[] allRemainders = new int[Release.getLength(calibration.dimension())];
-    int[] allQuotients = sum.splitValues(calibration, allRemainders);
+    SumBounds bounds = sum.computeBounds(calibration, site.maxPatientCount());
+    double[] rotated = sum.rotateValues(calibration);
     RoundedUpdate.Reader reader =
-        (start, count, remainders, quotients) -> {
-          System.arraycopy(allRemainders, start, remainders, 0, count);
-          System.arraycopy(allQuotients, start, quotients, 0, count);
-        };
+        (start, count, remainders, quotients) ->
+            bounds.splitValues(rotated, start, count, remainders, quotients);
+    return scanSum(_ -> reader, calibration.dimension(), bounds, site);
+  }
+
+  private static RoundedUpdate scanSum(
+      RoundedUpdate.Source source, int dimension, SumBounds bounds, Member site)
+      throws IOException {
+    if (bounds.isProjected()) {
+      LOGGER.error(
+          "{} scales its sum down, because the roster has room for only {} of its patients; ask the operator for 'nareva roster sign --max-patients'",
+          site.id(),
+          bounds.getMaxPatientCount());
+    }
     return RoundedUpdate.scanSource(
-        _ -> reader, calibration.dimension(), /* hasQuotients= */ true, Keystream.createSecret());
+        source, dimension, /* hasQuotients= */ true, Keystream.createSecret());
+  }
+
+  private static double[] readSpan(FloatSource source, Rotation.Span span) throws IOException {
+    double[] values = new double[span.length()];
+    float[] chunk = new float[Math.min(Segment.CHUNK_LENGTH, values.length)];
+    for (int position = 0; position < values.length; position += chunk.length) {
+      int count = Math.min(chunk.length, values.length - position);
+      readPadded(source, span.start() + position, count, chunk);
+      for (int index = 0; index < count; index++) {
+        values[position + index] = chunk[index];
+      }
+    }
+    return values;
+  }
+
+  /** Has the accuracy that the patient unit's proof assumes. */
+  private static double sumSquares(float[] values, int count) {
+    double[] blockNorms = new double[Math.ceilDiv(count, Ring.DEGREE)];
+    double[] block = new double[Ring.DEGREE];
+    for (int start = 0; start < count; start += block.length) {
+      int length = Math.min(block.length, count - start);
+      for (int index = 0; index < length; index++) {
+        block[index] = values[start + index];
+      }
+      blockNorms[start / block.length] = SumBounds.sumSquares(block, 0, length);
+    }
+    return SumBounds.addPairwise(blockNorms);
   }
 
   private static RoundedUpdate.Source createRounding(
@@ -131,7 +170,7 @@ public final class Clipping {
             .stream()
             .mapToDouble(Double::doubleValue)
             .toArray();
-    double squaredNorm = TrustedSum.addPairwise(segmentNorms);
+    double squaredNorm = SumBounds.addPairwise(segmentNorms);
     // No sum of squared floats overflows a double.
     if (!Double.isFinite(squaredNorm)) {
       throw new IllegalStateException(
@@ -150,7 +189,7 @@ public final class Clipping {
       source.read(start, values, 0, count);
       chunkNorms[chunk] = chunkNorm.computeSquaredNorm(values, count);
     }
-    return TrustedSum.addPairwise(chunkNorms);
+    return SumBounds.addPairwise(chunkNorms);
   }
 
   /** Reads zeros beyond the end of {@code source}. */

@@ -19,7 +19,7 @@ import org.nareva.masking.Packing;
 import org.nareva.masking.Segment;
 import org.nareva.masking.SegmentMasker;
 import org.nareva.privacy.NoiseStream;
-import org.nareva.privacy.SiteSum;
+import org.nareva.privacy.SumBounds;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Header;
@@ -134,7 +134,7 @@ public final class ReleaseBuilder {
               (start, count, values, quotients) -> {
                 noise.addTo(values, count);
                 if (update.hasQuotients()) {
-                  SiteSum.addQuotients(values, quotients, count);
+                  SumBounds.addQuotients(values, quotients, count);
                 }
                 masker.maskNext(values, count, writer.getBuffer());
                 listener.acceptGroup(start, values, count);

@@ -1,6 +1,5 @@
 package org.nareva.site.training;
 
-import org.nareva.records.FeatureMap;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -22,12 +21,12 @@ import org.nareva.documents.RoundSpec;
 import org.nareva.model.Trainer;
 import org.nareva.model.copies.TrainingCopy;
 import org.nareva.model.hospital.InterceptQuery;
-import org.nareva.model.hospital.SlopeQuery;
 import org.nareva.model.patient.PatientTrainer;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
+import org.nareva.records.FeatureMap;
 import org.nareva.records.TimeBudget;
 import org.nareva.site.ledger.TrainingOutcome;
 import org.nareva.site.release.Clipping;
@@ -154,8 +153,7 @@ public final class Training implements AutoCloseable {
       var _ = FeatureMap.fromModel(model.loadTensors(), config.getRoster().getSettings().records());
     }
     // The server step would misread coordinate 0 of a command's update as a response.
-    if (config.getTrainer().isPresent()
-        && InterceptQuery.findIn(model).isPresent()) {
+    if (config.getTrainer().isPresent() && InterceptQuery.findIn(model).isPresent()) {
       throw new RefusedException(
           Reason.INVALID_MODEL,
           "[trainer] needs an averaging run: start one with 'nareva model publish', create the"
@@ -218,7 +216,7 @@ public final class Training implements AutoCloseable {
           Optional<PatientTrainer> trainer = plan.trainer().findPatientTrainer();
           return trainer.isPresent()
               ? Clipping.projectSparseSum(
-                  trainer.get().computeSum(model.loadTensors()), calibration)
+                  trainer.get().computeSum(model.loadTensors()), calibration, config.getSelf())
               : computeTrustedSum(model, spec.getRound(), calibration);
         };
     try {
@@ -264,7 +262,7 @@ public final class Training implements AutoCloseable {
         computeUpdate(model, round, TimeBudget.createUnlimited()),
         calibration,
         settings.clipNorm(),
-        config.getSelf().weight());
+        config.getSelf());
   }
 
   private <T> TimedResult<T> runTask(Task<T> task, ReleaseSchedule schedule, Duration timeout)

@@ -4,17 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nareva.config.KeyMetadata;
+import org.nareva.config.Member;
+import org.nareva.config.Role;
 import org.nareva.masking.Segment;
 import org.nareva.privacy.Budget;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Query;
+import org.nareva.privacy.Rotation;
+import org.nareva.privacy.SizeClasses;
 import org.nareva.privacy.SumRange;
 import org.nareva.tensors.FloatSource;
 
@@ -80,22 +87,36 @@ class ClippingTest {
   @Test
   void projectsATrustedSumByTheNormOfAllSegmentsAndRejectsInfinity() throws IOException {
     Calibration calibration =
-        Calibration.compute(Query.PATIENT_STATISTICS, SumRange.WIDE, DIMENSION, 48, 32, ALLOWANCE);
+        Calibration.compute(
+            Query.PATIENT_STATISTICS,
+            SumRange.ROTATED,
+            DIMENSION,
+            SizeClasses.create(0, 0, 0, 0, 0, 0, 0, 1000),
+            8,
+            ALLOWANCE);
+    ByteString key = ByteString.EMPTY;
+    var site =
+        new Member(
+            "a", Role.SITE, "north", 1, 1000, null, null, key, key, List.of(), KeyMetadata.UNKNOWN);
     float[] sum = new float[DIMENSION];
     sum[0] = 3e20f;
     sum[DIMENSION - 1] = -4e20f;
-    int step = calibration.quantizationStep();
 
     long[] rounded =
         RoundedUpdates.readValues(
-            Clipping.projectTrustedSum(FloatSource.wrap(sum), calibration, 1, 1), DIMENSION, step);
+            Clipping.projectTrustedSum(FloatSource.wrap(sum), calibration, 1, site),
+            DIMENSION,
+            calibration.quantizationStep());
 
-    double normLimit = (double) step * calibration.getValueLimit();
-    assertThat((double) rounded[0]).isCloseTo(0.6 * normLimit, withinPercentage(0.01));
-    assertThat((double) rounded[DIMENSION - 1]).isCloseTo(-0.8 * normLimit, withinPercentage(0.01));
+    double[] restored = Arrays.stream(rounded).asDoubleStream().toArray();
+    var rotation = new Rotation(restored.length);
+    rotation.listSpans().forEach(span -> rotation.restoreSpan(span, restored, span.start()));
+    assertThat(restored[0] / calibration.getGrid()).isCloseTo(600, withinPercentage(0.01));
+    assertThat(restored[DIMENSION - 1] / calibration.getGrid())
+        .isCloseTo(-800, withinPercentage(0.01));
     sum[Segment.LENGTH] = Float.POSITIVE_INFINITY;
     assertThatIllegalStateException()
-        .isThrownBy(() -> Clipping.projectTrustedSum(FloatSource.wrap(sum), calibration, 1, 1));
+        .isThrownBy(() -> Clipping.projectTrustedSum(FloatSource.wrap(sum), calibration, 1, site));
   }
 
   private static long[] readValues(RoundedUpdate update, int dimension) throws IOException {

@@ -24,6 +24,7 @@ import org.nareva.config.Schedule;
 import org.nareva.config.Settings;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.TrainingSettings;
+import org.nareva.privacy.PatientSum;
 
 /**
  * Turns a workload into a federation. {@code endpoints} are the free ones of each server's host.
@@ -42,7 +43,10 @@ public record FederationPlanner(Workload workload, Map<String, Iterator<Endpoint
     for (SiteIndex site : workload.listSites()) {
       var records =
           new RecordsConfig.Synthetic(workload.seed(), hospitalIndex++, plan.getRecordCount(site));
-      nodes.add(NodePlan.createSite(site.formatRegionId(), site.site(), 1, records));
+      int maxPatientCount = Math.min(plan.getRecordCount(site), PatientSum.MAX_PATIENT_COUNT);
+      nodes.add(
+          NodePlan.createSite(site.formatRegionId(), site.site(), 1, records)
+              .withMaxPatientCount(maxPatientCount));
     }
     nodes.add(NodePlan.createOperator());
     return new FederationFile("bench", createSettings(workload), nodes);

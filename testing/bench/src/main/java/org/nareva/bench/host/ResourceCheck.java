@@ -15,6 +15,7 @@ import org.nareva.bench.workload.InvalidWorkloadException;
 import org.nareva.bench.workload.SiteIndex;
 import org.nareva.bench.workload.Workload;
 import org.nareva.privacy.Calibration;
+import org.nareva.privacy.SizeClasses;
 
 /** Refuses the part of a workload that this machine cannot hold, before any process starts. */
 final class ResourceCheck {
@@ -48,7 +49,10 @@ final class ResourceCheck {
     try {
       calibration =
           FederationPlanner.createSettings(workload)
-              .computeCalibration(workload.dimension(), siteCount, Math.min(floor, siteCount));
+              .computeCalibration(
+                  workload.dimension(),
+                  SizeClasses.createUndeclared(siteCount),
+                  Math.min(floor, siteCount));
     } catch (IllegalArgumentException e) {
       throw new InvalidWorkloadException(String.valueOf(e.getMessage()), e);
     }
