@@ -1,7 +1,7 @@
 # Two bytes a value
 
-Status: the product quantizes every release, and [docs/design/quantization.md](../docs/design/quantization.md) has the proof. The rotation stays
-in `experiments` (`org.nareva.experiments.twobyte`).
+Status: the product quantizes every release, and [docs/design/quantization.md](../docs/design/quantization.md) has the proof. The hospital unit's rotation stays
+in `experiments` (`org.nareva.experiments.twobyte`); the patient unit has [its own](rotation-and-size-classes.md).
 
 ## Problem
 

@@ -194,6 +194,7 @@ class FederationFileTest {
           {id = 'a', sites = 8}, {id = 'A', sites = 8}  | give each region its own id
           {id = 'a'}                                    | regions[0].sites: missing
           {id = 'a', sites = 2000000000}                | regions[0].sites: expected 1 to 5000
+          {id = 'a', sites = [{max_patients = -1}]}     | regions[0].sites[0]: max_patients must be in
           {id = 'a', sites = [{weight = 2}]}            | regions[0].sites[0]: weight must be in (0, 1]
           {id = 'a', sites = [{csv = 'a.csv'}]}         | add a [records] table
           """)

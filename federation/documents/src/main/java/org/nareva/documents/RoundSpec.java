@@ -44,7 +44,7 @@ public final class RoundSpec {
   /** The current one of the hospital unit: mechanism 4, with a correction of the slope. */
   public static final int HOSPITAL_MECHANISM = 7;
 
-  /** The current one of the patient unit: wide sums, and Newton steps for the built-in model. */
+  /** The current one of the patient unit: rotated sums, and Newton steps for the built-in model. */
   public static final int PATIENT_MECHANISM = 6;
 
   /** Differs from mechanism 4 only in the rounds that evaluate the final model. */

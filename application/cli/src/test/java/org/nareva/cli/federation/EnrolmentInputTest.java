@@ -1,5 +1,6 @@
 package org.nareva.cli.federation;
 
+import org.nareva.privacy.SizeClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nareva.cli.CommandResult.runCommand;
@@ -98,6 +99,21 @@ class EnrolmentInputTest {
     assertThat(signNext.apply(List.of("--organization", "renamed=RJ1", "north-site-0=RJ2")).err())
         .contains("cannot change");
     assertThat(signNext.apply(List.of("--organization=renamed=RJ2")).status()).isZero();
+  }
+
+  @Test
+  void sizeClassIsSignedAndOnlyASiteHasOne() {
+    Path declared = consortium.signRoster("--max-patients=north-site-0=2000000");
+
+    SizeClasses sizes = Roster.verifySelfSigned(declared).getSizeClasses();
+
+    assertThat(sizes.declaredPatientCount()).isEqualTo(2_000_000);
+    assertThat(sizes.undeclaredSiteCount()).isEqualTo(sizes.siteCount() - 1);
+    for (String invalid : List.of("north-site-0=-1", "north-site-0=9000000", "national-0=5")) {
+      CommandResult result =
+          runCommand("roster", "sign", "--root-key", consortium.directory.getRootKeyFile(), "--from", declared, "-o", consortium.createPath(), "--max-patients", invalid);
+      assertThat(result.err()).contains("max_patients of");
+    }
   }
 
   @Test
