@@ -102,10 +102,10 @@ class EnrolmentInputTest {
   }
 
   @Test
-  void sizeClassIsSignedAndOnlyASiteHasOne() {
+  void sizeClassIsSignedAndOnlyASiteHasOne() throws IOException {
     Path declared = consortium.signRoster("--max-patients=north-site-0=2000000");
 
-    SizeClasses sizes = Roster.verifySelfSigned(declared).getSizeClasses();
+    SizeClasses sizes = Roster.verify(ByteString.copyFrom(Files.readAllBytes(declared)), ByteString.fromHex(consortium.rootPublicKey)).getSizeClasses();
 
     assertThat(sizes.declaredPatientCount()).isEqualTo(2_000_000);
     assertThat(sizes.undeclaredSiteCount()).isEqualTo(sizes.siteCount() - 1);
