@@ -1,6 +1,5 @@
 package org.nareva.cli.federation;
 
-import org.nareva.privacy.SizeClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nareva.cli.CommandResult.runCommand;
@@ -32,6 +31,7 @@ import org.nareva.config.RootKey;
 import org.nareva.config.Roster;
 import org.nareva.config.RosterDraft;
 import org.nareva.config.RosterFiles;
+import org.nareva.privacy.SizeClasses;
 import org.nareva.storage.DurableFiles;
 import org.nareva.transport.Tls;
 
@@ -105,13 +105,27 @@ class EnrolmentInputTest {
   void sizeClassIsSignedAndOnlyASiteHasOne() throws IOException {
     Path declared = consortium.signRoster("--max-patients=north-site-0=2000000");
 
-    SizeClasses sizes = Roster.verify(ByteString.copyFrom(Files.readAllBytes(declared)), ByteString.fromHex(consortium.rootPublicKey)).getSizeClasses();
+    SizeClasses sizes =
+        Roster.verify(
+                ByteString.copyFrom(Files.readAllBytes(declared)),
+                ByteString.fromHex(consortium.rootPublicKey))
+            .getSizeClasses();
 
     assertThat(sizes.declaredPatientCount()).isEqualTo(2_000_000);
     assertThat(sizes.undeclaredSiteCount()).isEqualTo(sizes.siteCount() - 1);
     for (String invalid : List.of("north-site-0=-1", "north-site-0=9000000", "national-0=5")) {
       CommandResult result =
-          runCommand("roster", "sign", "--root-key", consortium.directory.getRootKeyFile(), "--from", declared, "-o", consortium.createPath(), "--max-patients", invalid);
+          runCommand(
+              "roster",
+              "sign",
+              "--root-key",
+              consortium.directory.getRootKeyFile(),
+              "--from",
+              declared,
+              "-o",
+              consortium.createPath(),
+              "--max-patients",
+              invalid);
       assertThat(result.err()).contains("max_patients of");
     }
   }
