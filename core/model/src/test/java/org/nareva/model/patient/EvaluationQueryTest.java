@@ -35,8 +35,6 @@ class EvaluationQueryTest {
   private static final int DIMENSION = 1000;
   private static final int TRIAL_COUNT = 400;
   private static final EvaluationSettings SETTINGS = new EvaluationSettings(0.5, Map.of());
-  private static final Calibration CALIBRATION =
-      Calibration.compute(Query.PATIENT_STATISTICS, DIMENSION, 8, 8, 1L << 33);
 
   /**
    * The logits are unit Gaussians whose means differ by 1, so the AUC is 0.7602. A fifth is
