@@ -15,6 +15,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundDirective;
 
 /** A region of exactly 8 sites, in which c0 asks for a grant. */
 class GrantPolicyTest {
@@ -32,6 +33,18 @@ class GrantPolicyTest {
       reports.put(site.getId(), ChildReport.getDefaultInstance());
       contactAges.put(site.getId(), Duration.ZERO);
     }
+  }
+
+  @Test
+  void leaseExpiresWithTheLeadersLastConfirmationByAMajority() {
+    RoundDirective directive = RoundDirective.newBuilder().setLeaseMillis(1500).build();
+
+    assertThat(GrantPolicy.limitLease(directive, Duration.ofMillis(200))).isEqualTo(directive);
+    assertThat(GrantPolicy.limitLease(directive, Duration.ofSeconds(1)).getLeaseMillis())
+        .isEqualTo(800);
+    RoundDirective expired = GrantPolicy.limitLease(directive, Duration.ofMillis(1800));
+    assertThat(expired.getLeaseMillis()).isZero();
+    assertThat(expired.getDenial()).contains("peers");
   }
 
   @Test

@@ -29,6 +29,7 @@ import org.nareva.bench.history.HistoryEvent.OfferReserved;
 import org.nareva.bench.history.HistoryEvent.OfferSent;
 import org.nareva.bench.history.HistoryEvent.PaymentObserved;
 import org.nareva.bench.history.HistoryEvent.ReceiptReceived;
+import org.nareva.bench.history.HistoryEvent.RegionMoved;
 import org.nareva.bench.history.HistoryEvent.ReleaseDrawn;
 import org.nareva.bench.history.HistoryEvent.SiteStarted;
 import org.nareva.bench.history.HistoryEvent.SpecReceived;
@@ -66,6 +67,7 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   private final AtomicLong releaseFingerprint = new AtomicLong();
   private volatile List<Integer> releasePrefix = List.of();
   private ByteString lastSpec = ByteString.EMPTY;
+  private long assignment;
   private long grantedRound;
   private final NavigableSet<Long> grantRequestMillis = new TreeSet<>();
   private boolean hasPassedTrial;
@@ -220,6 +222,10 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   private synchronized void recordResponse(ObservedCall<?, ?> call, Object response)
       throws IOException {
     if (response instanceof RoundView view) {
+      if (view.getAssignment().getNumber() > assignment) {
+        assignment = view.getAssignment().getNumber();
+        recorder.append(new RegionMoved(site, view.getRound(), assignment));
+      }
       if (!view.getSpec().isEmpty() && !view.getSpec().equals(lastSpec)) {
         lastSpec = view.getSpec();
         recorder.appendOnce(new SpecReceived(Documents.parseSpec(lastSpec)));
