@@ -80,7 +80,8 @@ final class ScoreHistogram {
     double lower = -upper;
     for (int step = 0; step < BISECTION_COUNT; step++) {
       double middle = (lower + upper) / 2;
-      if (sumMoments(bins, middle, slope)[0] < Math.clamp((double) positiveCount, 0.5, recordCount - 0.5)) {
+      if (sumMoments(bins, middle, slope)[0]
+          < Math.clamp((double) positiveCount, 0.5, recordCount - 0.5)) {
         lower = middle;
       } else {
         upper = middle;

@@ -21,8 +21,6 @@ import org.nareva.model.ModelFile;
 import org.nareva.model.evaluation.Evaluation;
 import org.nareva.model.evaluation.PrivateEvaluation;
 import org.nareva.model.evaluation.PrivateEvaluation.Estimate;
-import org.nareva.privacy.Calibration;
-import org.nareva.privacy.Query;
 import org.nareva.privacy.Release;
 import org.nareva.records.CodeSystem;
 import org.nareva.records.CsvRecords;
