@@ -1,6 +1,7 @@
 package org.nareva.site;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -50,8 +51,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A running site. It has four virtual threads: the subscription, the {@link StorageMonitor}, a
- * worker for the open round, and a supervisor that ends each worker before it deletes that round's
- * payload and starts the next. A platform thread watches its records, if it has one.
+ * worker for the open round or else the {@link ModelPrefetcher}, and a supervisor that ends each
+ * worker before it deletes that round's payload and starts the next. A platform thread watches its
+ * records, if it has one.
  */
 public final class SiteNode implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SiteNode.class);
@@ -68,6 +70,7 @@ public final class SiteNode implements AutoCloseable {
   private static final Duration INTERRUPT_INTERVAL = Duration.ofMillis(200);
 
   private final SiteContext site;
+  private final ModelPrefetcher prefetcher;
   private final String siteId;
   private final DirectoryLock lock;
 
@@ -79,6 +82,7 @@ public final class SiteNode implements AutoCloseable {
     this.site = site;
     this.siteId = site.config().getSelf().id();
     this.lock = lock;
+    prefetcher = new ModelPrefetcher(site);
 
     supervisorThread = Thread.ofVirtual().name(siteId).unstarted(this::superviseRounds);
     storageThread = Thread.ofVirtual().name(siteId + "-storage").unstarted(site.storageMonitor());
@@ -107,6 +111,10 @@ public final class SiteNode implements AutoCloseable {
       var outbox = new Outbox(directory);
       ReleaseWarmUp.runAtStartUp(config, outbox, process.getSiteCount());
       var models = new ModelCache(directory);
+      String initialHash = config.getRoster().getSettings().initialModelSha256();
+      if (initialHash != null) {
+        models.seedWeights(config.getInitialModelFile(), ByteString.fromHex(initialHash));
+      }
       var training = new Training(config, plan);
       Optional<SnapshotWatcher> snapshotWatcher =
           SnapshotWatcher.create(config, training, process.getReloadPermit());
@@ -243,6 +251,7 @@ public final class SiteNode implements AutoCloseable {
   @Override
   public void close() {
     stopThread(supervisorThread);
+    prefetcher.stop();
     stopThread(storageThread);
     site.trialUpload().findRunningThread().ifPresent(SiteNode::stopThread);
     site.standby().findRunningThread().ifPresent(SiteNode::stopThread);
@@ -285,6 +294,7 @@ public final class SiteNode implements AutoCloseable {
     Predicate<RoundView> isLater =
         view -> view.getRound() > 0 && RoundSubscription.isLater(view, closed);
     do {
+      prefetcher.start();
       try {
         SpendRecovery.reconcileLedger(site, closedRound);
         site.trialUpload().startIfPending(site);
@@ -299,6 +309,7 @@ public final class SiteNode implements AutoCloseable {
 
   /** Returns a view of {@code round} that shows it closed, once its worker has ended. */
   private RoundView runRound(long round, long firstRound) throws InterruptedException {
+    prefetcher.stop();
     var worker = new RoundWorker(site, round, firstRound);
     Thread thread = Thread.ofVirtual().name(siteId + "-round-" + round).start(worker);
     try {

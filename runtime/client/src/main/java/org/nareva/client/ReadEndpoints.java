@@ -1,6 +1,7 @@
 package org.nareva.client;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -8,19 +9,23 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpResponse.BodySubscribers;
-import java.nio.file.Files;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.storage.BlobId;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -97,15 +102,25 @@ public final class ReadEndpoints implements AutoCloseable {
         : new UnavailableException(failures.toString(), mismatch);
   }
 
-  /** Writes at most {@code size} bytes to the existing {@code file}. */
-  void fetchFile(URI endpoint, String path, long size, Path file)
+  /** Writes at most {@code size} bytes to the existing {@code file}, and returns their hash. */
+  BlobId fetchFile(URI endpoint, String path, long size, Path file, LongConsumer onProgress)
       throws IOException, InterruptedException {
-    Files.write(file, new byte[0]);
-    fetchBody(
-        endpoint,
-        path,
-        BodyHandlers.limiting(BodyHandlers.ofFile(file), size),
-        timeout.plusSeconds(size / MIN_BYTES_PER_SECOND));
+    try (var output = new DownloadTarget(file, onProgress)) {
+      Consumer<Optional<byte[]>> consumer =
+          chunk -> {
+            try {
+              output.accept(ByteBuffer.wrap(chunk.orElse(new byte[0])));
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          };
+      fetchBody(
+          endpoint,
+          path,
+          BodyHandlers.limiting(BodyHandlers.ofByteArrayConsumer(consumer), size),
+          timeout.plusSeconds(size / MIN_BYTES_PER_SECOND));
+      return output.finish();
+    }
   }
 
   byte[] fetchDocument(URI endpoint, String path) throws IOException, InterruptedException {
