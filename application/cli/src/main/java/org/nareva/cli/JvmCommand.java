@@ -47,6 +47,18 @@ public final class JvmCommand {
   private static final String LARGE_NETTY_CHUNKS =
       "-Dio.grpc.netty.shaded.io.netty.allocator.maxOrder=10";
 
+  private static final long LARGE_HEAP_SIZE = 1024 * MIB;
+
+  /**
+   * A large model's limit is for vectors that a supplied model never allocates. G1 would grow
+   * toward it to collect less often, and fill it with garbage. See journal/national-total.md.
+   */
+  private static final List<String> ON_DEMAND_HEAP_OPTIONS =
+      List.of(
+          "-XX:+UnlockExperimentalVMOptions",
+          "-XX:G1ExpandByPercentOfAvailable=0",
+          "-XX:G1HeapRegionSize=2m");
+
   // Heap bytes for each distinct feature in training, with a third for the young generation.
   private static final int NEWTON_FEATURE_SIZE = 150;
   private static final int LBFGS_FEATURE_SIZE = 450;
@@ -131,6 +143,9 @@ public final class JvmCommand {
     options.add("-XX:+ExitOnOutOfMemoryError");
     options.addAll(IDLE_OPTIONS);
     options.addAll(createCollectorOptions(role, nodeCount));
+    if (role == Role.NATIONAL && heapSize > LARGE_HEAP_SIZE) {
+      options.addAll(ON_DEMAND_HEAP_OPTIONS);
+    }
     options.add("-Xms48m");
     options.add("-Xmx" + heapSize / MIB + "m");
     options.add("-XX:MaxDirectMemorySize=" + (1024 + 4 * nodeCount) + "m");

@@ -1,5 +1,9 @@
 package org.nareva.tensors;
 
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import org.nareva.masking.Segment;
 import java.io.IOException;
 
 /** Integers with random access, which may be larger than the heap. Thread-safe. */
@@ -33,6 +37,20 @@ public interface IntSource {
     int[] value = new int[1];
     read(index, value, 0, 1);
     return value[0];
+  }
+
+  /** Writes all values as little-endian integers. */
+  default void writeBytes(OutputStream output) throws IOException {
+    int length = getLength();
+    int[] values = new int[Math.min(Segment.CHUNK_LENGTH, length)];
+    ByteBuffer chunk =
+        ByteBuffer.allocate(values.length * Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    for (int start = 0; start < length; start += values.length) {
+      int count = Math.min(values.length, length - start);
+      read(start, values, 0, count);
+      chunk.asIntBuffer().put(values, 0, count);
+      output.write(chunk.array(), chunk.arrayOffset(), count * Integer.BYTES);
+    }
   }
 
   /** Returns all values on the heap. The caller must not modify them. */

@@ -171,15 +171,7 @@ public final class Safetensors {
       throws IOException {
     int length = values.getLength();
     SafetensorsHeader.write(output, TensorLayout.ofVector(name, length), DataType.I32, Map.of());
-    int[] buffer = new int[Math.min(Segment.CHUNK_LENGTH, length)];
-    ByteBuffer chunk =
-        ByteBuffer.allocate(buffer.length * Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-    for (int start = 0; start < length; start += buffer.length) {
-      int count = Math.min(buffer.length, length - start);
-      values.read(start, buffer, 0, count);
-      chunk.asIntBuffer().put(buffer, 0, count);
-      output.write(chunk.array(), chunk.arrayOffset(), count * Integer.BYTES);
-    }
+    values.writeBytes(output);
   }
 
   static TensorLayout createFloatLayout(SafetensorsHeader header)

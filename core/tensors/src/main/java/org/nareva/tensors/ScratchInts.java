@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.OutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -73,6 +74,20 @@ public final class ScratchInts implements IntStore, Closeable {
           ByteBuffer buffer = ChannelChunks.getBuffer(chunkLength * Integer.BYTES);
           buffer.asIntBuffer().put(source, offset + index, chunkLength);
           ChannelChunks.writeFully(channel, position, buffer);
+        });
+  }
+
+  /** The files have those bytes already. */
+  @Override
+  public void writeBytes(OutputStream output) throws IOException {
+    byte[] bytes = new byte[ChannelChunks.MAX_SIZE];
+    transferChunks(
+        0,
+        length,
+        (channel, position, _, count) -> {
+          int size = count * Integer.BYTES;
+          ChannelChunks.readFully(channel, position, ByteBuffer.wrap(bytes, 0, size));
+          output.write(bytes, 0, size);
         });
   }
 

@@ -2,6 +2,9 @@ package org.nareva.tensors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.OutputStream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -28,7 +31,15 @@ class ScratchIntsTest {
         int[] expected = IntStream.range(segment.start(), segment.end()).toArray();
         assertThat(Arrays.mismatch(values, expected)).isEqualTo(-1);
       }
+      assertThat(computeChecksum(scratch))
+          .isEqualTo(computeChecksum(new ChunkedInts(length, scratch::read)));
       assertThat(directory).isEmptyDirectory();
     }
+  }
+
+  private static long computeChecksum(IntSource source) throws IOException {
+    var checksum = new CRC32C();
+    source.writeBytes(new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
+    return checksum.getValue();
   }
 }
