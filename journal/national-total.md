@@ -30,6 +30,9 @@ A stored aggregate gets no index: one scan finds its chunks, at 7.5 ns a value, 
 | A region's HTTP/2 window to the national tier is 8 MiB, not 1 | 7 MB at a round trip of 20 ms: 280 ms before, 125 after |
 | A region downloads the four input files at once | Three round trips: 80 ms |
 | It starts on each as soon as the leader has stored it, during the step | The wait for the copy, with the two rows above: 400 ms before, 41 after |
+| G1 grows a limit above 1 GiB only on demand | Peak resident memory at 110,000,000 values: 2,095 MiB before, 584 after. With 30 MB live, G1 had grown the heap to 18 GB at 300,000,000, to collect less often. |
+| The aggregate is hashed from the scratch files' bytes | 5.4 ns a value before, 4.3 after |
+| `backup` and `restore` run with C2, which has the SHA instructions | 737 MB: 13.5 and 18.6 s before, 4.6 and 4.0 after |
 
 A prefetched file is not listed, so one of a failed derivation expires. Listed files are never deleted.
 
@@ -40,4 +43,21 @@ A prefetched file is not listed, so one of a failed derivation expires. Listed f
 | Drop the hash of the unpacked aggregate, a third of this path's CPU time | Readers and checkers download that file, and its hash runs beside the weights', which is as long. |
 | Ask the key holders to sign while the region copies | A recovery may adopt that certificate, and would find no files. |
 | Announce the key sum before the leader's norm check | Followers would start 15 to 85 ms earlier, but a dishonest holder could make each derive up to 21 times. |
+| Rice-code two values for each store | Built, and removed: 5.5 ns a value before, 5.4 after. |
+| A heap *limit* of 512 MiB for a supplied model | It runs within that. But an upgraded federation replays its old versions on the heap, and an emptied replica cannot know at its start that it has such versions. |
 | gRPC's automatic window | It pings on every burst of data, also on heartbeats. Not measured. |
+
+## Measurements
+
+`bench` with `"model": "dense"` and one region of 8 sites with one replica, on disk, on a 32-core Xeon that other jobs kept busy. Each row is one run.
+
+| Values, national replicas | Load | Seal to reader in each round, s | Largest national heap; resident, MiB |
+| --- | --- | --- | --- |
+| 110,000,000, 3 | 55 | 4.4, 2.0, 2.9 | 382; 584 |
+| The same under `-Xmx512m`, before the last three changes | 55 | 10.2, 3.2, 3.4, 4.6 | At most 512; 636 |
+| 300,000,000, 1, before those too | 87 | 14.7, 11.3, in rounds of 45 and 30 | 2,383 resident |
+
+The 2.0 s were 0.7 until the summary's acceptance, 0.8 until the commit, and 0.5 until the read. The first round also compiles the loops. Three SHA-256 passes are in series, each on one core: the summary's at the region and
+again at the national tier, and then the weights'. Only a tree hash would shorten them. 1,000,000,000 values were not run: one machine would need 70 GB of disk.
+
+Under `-Xmx256m` at 110,000,000 values, `audit` verified three versions in 14 s and 420 MiB, and a restored replica replayed the last one's weights to their hash.
