@@ -27,8 +27,6 @@ CAP = 1e12 * max(
     for alpha in (1 + 10 ** (step / 5000) for step in range(-25000, 15000))
 )
 DETECTION_S = 2
-# The national leader takes up to 4 s to notice unreachable key holders: a known issue.
-KEY_HOLDER_DETECTION_S = DETECTION_S + 4
 
 
 class History(collections.defaultdict):
@@ -94,7 +92,6 @@ def list_publications(history):
 def check_versions(history):
     setup, versions = history.setup, history.get_versions()
     signed_records = {event["version"]: event["content"] for event in history["signed_record"]}
-    signing_rosters = {event["version"]: event["roster_hash"] for event in history["manifest"]}
     for version in history["version"]:
         number, time = version["version"], version["t"]
         if versions[number]["hash"] != version["hash"]:
@@ -130,12 +127,9 @@ def check_versions(history):
         if version["round"] and max(copy_counts.values(), default=0) <= setup["regional_count"] // 2:
             yield "C17 served_before_copied", time, f"version {number} on {version['file_holders']}"
         if number in signed_records:
-            roster_hash = signing_rosters.get(number)
-            record_hash, signer_count = max(
-                verify_signed_record(signed_records[number], content)
-                for candidate, content in history.get_rosters().items()
-                if roster_hash in (None, candidate) or roster_hash not in history.get_rosters()
-            )
+            roster_version = parse_message(bytes.fromhex(signed_records[number]))[3][0]
+            roster = list(history.get_rosters().values())[roster_version - 1]
+            record_hash, signer_count = verify_signed_record(signed_records[number], roster)
             if record_hash != version["hash"] or signer_count <= setup["national_count"] // 2:
                 yield (
                     "C17 not_signed",
@@ -169,10 +163,17 @@ def check_versions(history):
             yield "O12 audit_failed", command["t"], command["output"][-300:]
 
 
+def parse_training_hash(signed_record):
+    """Returns the hash of the file that the next spec names: a record's delta, training copy or weights."""
+    record = parse_message(parse_message(bytes.fromhex(signed_record))[1][0])
+    return parse_message((record[36] or record[18] or record[6])[0])[1][0].hex()
+
+
 def check_contents(history):
     setup, versions = history.setup, history.get_versions()
     weights = {event["sha"]: event["values"] for event in history["weights"]}
     manifests = {event["version"]: event for event in history["manifest"]}
+    training_hashes = {event["version"]: parse_training_hash(event["content"]) for event in history["signed_record"]}
     failure_coordinates = {event["version"]: event["value"] for event in history["failure_coordinate"]}
     failed_payloads = {
         row["payload"] for row in history["ledger"] if row["training"] in "FO" and setup["unit"] == "hospital"
@@ -210,7 +211,9 @@ def check_contents(history):
                     time,
                     f"{label}: floor {manifest['floor']} of {manifest['checked_in']}, {manifest['key_count']} keys",
                 )
-            if {manifest["round"], *manifest["header_rounds"]} != {round_number} or previous_weights not in (
+            if {manifest["round"], *manifest["header_rounds"]} != {round_number} or training_hashes.get(
+                number - 1
+            ) not in (
                 None,
                 manifest["model_hash"],
             ):
@@ -438,8 +441,7 @@ def check_spend(history):
                 yield "S7 cost_exceeds_allowance", row["t"], label
             for outage in history["outage"] if row["origin"] == "drawn" else ():
                 paid_time = datetime.datetime.fromisoformat(row["recorded_at"]).timestamp() - setup["start_wall_time"]
-                delay = KEY_HOLDER_DETECTION_S if any("keyholder" in node for node in outage["nodes"]) else DETECTION_S
-                if outage["start"] + delay <= paid_time <= outage["t"] and site.startswith(
+                if outage["start"] + DETECTION_S <= paid_time <= outage["t"] and site.startswith(
                     outage.get("site_prefix", "")
                 ):
                     yield (

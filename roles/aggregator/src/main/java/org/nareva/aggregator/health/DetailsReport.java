@@ -102,6 +102,7 @@ final class DetailsReport {
                   details
                       .putSiteContactsBuilderIfAbsent(id)
                       .setConnected(connectedIds.contains(id))
+                      .setSilent(contact.isOverdue())
                       .setReconnecting(contact.isReconnecting())
                       .setAgeMillis(contact.age().toMillis())
                       .setSoftwareVersion(

@@ -36,6 +36,7 @@ import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.AssignmentPolicy;
 import org.nareva.aggregator.state.Assignments;
 import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.GrantPolicy;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.NationalPolicy;
 import org.nareva.aggregator.state.NationalTally;
@@ -284,8 +285,10 @@ public final class NationalRole implements TierRole {
   @Override
   public Optional<Function<String, RoundDirective>> createDirectives(
       Map<String, Duration> contactAges, long nowNanos) {
+    Duration quorumAge = replica.group.getQuorumAge();
     return Optional.ofNullable(tally)
-        .map(current -> current.createDirectives(contactAges, nowNanos));
+        .map(current -> current.createDirectives(contactAges, nowNanos))
+        .map(directives -> directives.andThen(each -> GrantPolicy.limitLease(each, quorumAge)));
   }
 
   @Override

@@ -18,6 +18,7 @@ import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RegionProgress;
+import org.nareva.protocol.v1.RoundDirective;
 
 /**
  * Decides whether a site may pay now. The national leader gives each region a lease while the round
@@ -85,6 +86,23 @@ public final class GrantPolicy {
       throw createDenial("fewer than 8 sites of the region can deliver now");
     }
     return Comparators.min(validity, inputs.lease());
+  }
+
+  /**
+   * Shortens a national lease by {@code quorumAge}, the time since a majority confirmed the leader.
+   * Without a majority it accepts no receipt, and its successor may have refused the round.
+   */
+  public static RoundDirective limitLease(RoundDirective directive, Duration quorumAge) {
+    long maxMillis = MAX_EVIDENCE_AGE.minus(quorumAge).toMillis();
+    if (directive.getLeaseMillis() <= Math.max(0, maxMillis)) {
+      return directive;
+    }
+    return maxMillis > 0
+        ? directive.toBuilder().setLeaseMillis(maxMillis).build()
+        : directive.toBuilder()
+            .clearLeaseMillis()
+            .setDenial("the national leader does not hear its peers")
+            .build();
   }
 
   /** Returns the site's entry, unless nothing can make it pay in the requested round any more. */

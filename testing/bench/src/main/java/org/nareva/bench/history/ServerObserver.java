@@ -49,6 +49,7 @@ import org.nareva.protocol.v1.UnmaskRequest;
 import org.nareva.protocol.v1.UploadChunk;
 import org.nareva.protocol.v1.Vote;
 import org.nareva.transport.Callers;
+import org.nareva.transport.Delegation;
 
 /** Records what an aggregator replica or a key holder receives and answers. Thread-safe. */
 public final class ServerObserver implements ServerInterceptor {
@@ -94,7 +95,8 @@ public final class ServerObserver implements ServerInterceptor {
 
   private static String getChildId() {
     Member caller = Callers.getCaller();
-    return caller.role() == Role.REGION ? caller.group() : caller.id();
+    return Delegation.findChildId()
+        .orElse(caller.role() == Role.REGION ? caller.group() : caller.id());
   }
 
   private void recordApprovalRequest(ApproveRequest request) throws IOException {
