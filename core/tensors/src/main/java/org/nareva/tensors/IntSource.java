@@ -1,10 +1,10 @@
 package org.nareva.tensors;
 
+import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.nareva.masking.Segment;
-import java.io.IOException;
 
 /** Integers with random access, which may be larger than the heap. Thread-safe. */
 public interface IntSource {

@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.nareva.masking.Segment;
 import org.nareva.tensors.SafetensorsHeader.Entry;
 import org.nareva.tensors.TensorLayout.Tensor;
 
