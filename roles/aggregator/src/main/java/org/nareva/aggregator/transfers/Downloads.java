@@ -59,7 +59,11 @@ public final class Downloads {
             replica.tier == Tier.NATIONAL
                 ? MAX_ROUND_STREAMS_PER_REGIONAL_REPLICA
                 : MAX_ROUND_STREAMS_PER_MEMBER,
-            MAX_ROUND_STREAMS,
+            Math.max(
+                MAX_ROUND_STREAMS,
+                replica.tier == Tier.NATIONAL
+                    ? MAX_ROUND_STREAMS_PER_MEMBER * replica.getRoster().getRegionIds().size()
+                    : 0),
             Stream::getIdleTime);
   }
 

@@ -6,9 +6,8 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.bench.control.NodeEvent;
 import org.nareva.bench.control.NodeEvent.Kind;
@@ -23,22 +22,26 @@ import org.nareva.transport.ServerLimits;
  * Reports an aggregator's events to the runner.
  *
  * <p>In a round with an {@code uploading} trigger it also splits each upload's first chunk in two,
- * so that even a payload of one chunk is seen partly stored.
+ * so that even a payload of one chunk is seen partly stored. That includes other groups' triggers,
+ * for a standby.
  */
 final class AggregatorProbe implements Consumer<AggregatorEvent>, ServerInterceptor {
   private final RunnerConnection runner;
-  private final Member self;
-  private final Set<Long> uploadTriggerRounds;
+  private final String nodeId;
+  private final String groupId;
+  private final Workload workload;
 
   AggregatorProbe(RunnerConnection runner, Member self, Workload workload) {
+    this(runner, self.id(), self.group(), workload);
+  }
+
+  /** A standby reports the events of an adopted region under that region's {@code groupId}. */
+  private AggregatorProbe(
+      RunnerConnection runner, String nodeId, String groupId, Workload workload) {
     this.runner = runner;
-    this.self = self;
-    this.uploadTriggerRounds =
-        workload.faults().stream()
-            .filter(fault -> fault.trigger() instanceof Fault.Uploading)
-            .filter(fault -> fault.getTriggerGroupId().equals(self.group()))
-            .map(fault -> (long) fault.round())
-            .collect(Collectors.toUnmodifiableSet());
+    this.nodeId = nodeId;
+    this.groupId = groupId;
+    this.workload = workload;
   }
 
   @Override
@@ -58,6 +61,16 @@ final class AggregatorProbe implements Consumer<AggregatorEvent>, ServerIntercep
           runner.report(createEvent(Kind.SPEC_COMMITTED, spec.round(), 0, ""));
       case AggregatorEvent.UploadProgressed upload when isHoldPoint(upload) ->
           reportTrigger(Kind.UPLOADING, upload.round(), 0, upload.childId());
+      case AggregatorEvent.RegionMoved move ->
+          runner.report(
+              createEvent(
+                  Kind.MOVED, move.round(), 0, move.regionId() + " moved to " + move.groupId()));
+      case AggregatorEvent.Adopted(String regionId, AggregatorEvent adopted)
+          when adopted instanceof AggregatorEvent.ChildAccepted
+              || adopted instanceof AggregatorEvent.Sealed
+              || adopted instanceof AggregatorEvent.UploadProgressed
+              || adopted instanceof AggregatorEvent.RoundRefused ->
+          new AggregatorProbe(runner, nodeId, regionId, workload).accept(adopted);
       case AggregatorEvent.ChildAccepted accepted ->
           reportTrigger(Kind.ACCEPTED, accepted.round(), accepted.acceptedCount(), "");
       case AggregatorEvent.Sealed sealed ->
@@ -85,7 +98,7 @@ final class AggregatorProbe implements Consumer<AggregatorEvent>, ServerIntercep
       public void onMessage(Q message) {
         if (message instanceof UploadChunk chunk
             && chunk.getOffset() == 0
-            && uploadTriggerRounds.contains(chunk.getRound())) {
+            && hasUploadTrigger(chunk.getRound(), _ -> true)) {
           ByteString data = chunk.getData();
           int half = data.size() / 2;
           super.onMessage((Q) chunk.toBuilder().setData(data.substring(0, half)).build());
@@ -98,8 +111,14 @@ final class AggregatorProbe implements Consumer<AggregatorEvent>, ServerIntercep
     };
   }
 
+  private boolean hasUploadTrigger(long round, Predicate<String> isTriggerGroup) {
+    return workload.faults().stream()
+        .filter(fault -> fault.round() == round && fault.trigger() instanceof Fault.Uploading)
+        .anyMatch(fault -> isTriggerGroup.test(fault.getTriggerGroupId()));
+  }
+
   private boolean isHoldPoint(AggregatorEvent.UploadProgressed upload) {
-    return uploadTriggerRounds.contains(upload.round())
+    return hasUploadTrigger(upload.round(), groupId::equals)
         && upload.offset() >= computeHoldOffset(upload.size())
         && upload.offset() < upload.size();
   }
@@ -119,6 +138,6 @@ final class AggregatorProbe implements Consumer<AggregatorEvent>, ServerIntercep
   }
 
   private NodeEvent createEvent(Kind kind, long round, long value, String detail) {
-    return new NodeEvent(0, kind, self.id(), self.group(), round, value, detail);
+    return new NodeEvent(0, kind, nodeId, groupId, round, value, detail);
   }
 }

@@ -1,6 +1,7 @@
 package org.nareva.bench.run;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -144,6 +145,11 @@ final class Run implements ClusterListener {
   }
 
   private void runRounds() throws RunFailedException, InterruptedException {
+    Roster roster = cluster.getRoster();
+    recorder.append(
+        new HistoryEvent.StandbysListed(
+            Maps.toMap(
+                roster.getRegionIds(), id -> roster.getHostIds(id).stream().skip(1).toList())));
     recorder.append(
         new HistoryEvent.TrainingStarted(
             workload.period().toMillis(),
