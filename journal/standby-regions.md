@@ -14,8 +14,15 @@ One loaded 32-core machine, shared with other runs, with data on disk. One run e
 | The next round, with it still dead | 10.7 s | 40 | 0 |
 | 2 regions lose the national tier 2 s after the spec | 10.8 s | 40 | 0 |
 
-In `region-loss.json`, at a load average of 70, the rounds with a killed and an isolated region took 17.5 and 17.8 s, and the round at the standby 13.5 s, each with all 125 sites that did not drop out.
-6 s of such a round are the wait for the move, and 7.3 s the standby's wait for sites that it has never heard. That run failed its limit of 25 s in round 1, which has no fault and took 25.2 s.
+`region-loss.json` ran three times, at load averages of 45 to 150. Each round had all 125 sites that did not drop out.
+
+| Run | Round 1, no fault | A region is killed | At the standby | A region is isolated | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 25.2 s | 17.5 s | 13.5 s | 17.8 s | Failed: round 1 was over the limit of 25 s |
+| 2 | 15.5 s | 22.1 s | 7.4 s | 17.7 s | Failed: that build's checker did not know the standbys yet |
+| 3, at `57bfe749` | 10.7 s | 21.1 s | 7.8 s | 17.3 s | Passed |
+
+The version follows the fault by 14 to 16 s: 6 s until the move, and 7.3 s in which the standby waits for the dropouts, which it has never heard. A shorter first wait is the next gain.
 
 ## Options
 
@@ -41,6 +48,7 @@ These were compared by reading the code, and only the chosen ones were built.
 - **An idle site sent a heartbeat every 14 s once its group had sealed.** It would have noticed a silent failure of that group too late. It now keeps 4 s until the summary is delivered.
 - **My first policy refused for too few sites without the required payloads.** The model has that guard for refusals too (`standby-no-required-sites`), which showed the difference.
 - **A removed region moved for ever.** The ended round still listed it, it had no host, and a pending move held back the opening. `SpendRecoveryTest` found that.
+- **A standby that adopted a region again first showed its old round,** which sent a waiting site to the dead home group for 4.5 s. The simulation found that.
 
 ## The model
 

@@ -1,5 +1,8 @@
 package org.nareva.aggregator.rounds;
 
+import org.nareva.protocol.v1.RoundView;
+
+
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -240,6 +243,11 @@ public class RegionalRounds implements RoundRole {
   }
 
   @Override
+ public Optional<RoundView> createView(GroupState state) {
+   return replica.isAdopted() && RegionalPolicy.isRedirectOutdated(state.getRound(), subscription.getView()) ? Optional.empty() : RoundRole.super.createView(state);
+ }
+
+ @Override
   public boolean mayOfferSpec(Round round, String childId, long subscribedAtNanos) {
     return RegionalPolicy.mayOfferSpec(round, subscription.getView());
   }

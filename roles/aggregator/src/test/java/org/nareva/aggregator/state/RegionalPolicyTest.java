@@ -1,5 +1,8 @@
 package org.nareva.aggregator.state;
 
+import org.nareva.aggregator.v1.Round;
+
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nareva.aggregator.state.TestRoster.assertProposesRefusal;
 import static org.nareva.aggregator.state.TestRoster.getProposals;
@@ -77,6 +80,17 @@ class RegionalPolicyTest {
   }
 
   @Test
+ void formerStandbyRedirectsOnlyUnderTheNationalAssignment() {
+   Assignment.Builder assignment = Assignment.newBuilder().setNumber(2);
+   Round round = Round.newBuilder().setNumber(1).setAssignment(assignment).setIsReplaced(true).build();
+   RoundView.Builder view = createView(Phase.PHASE_ENDED);
+
+   assertThat(RegionalPolicy.isRedirectOutdated(round, view.setAssignment(assignment).build())).isFalse();
+   assertThat(RegionalPolicy.isRedirectOutdated(round, view.setAssignment(assignment.setNumber(3)).build())).isTrue();
+   assertThat(RegionalPolicy.isRedirectOutdated(round, RoundView.getDefaultInstance())).isTrue();
+ }
+
+ @Test
   void laterNationalRoundReplacesAllOtherWork() {
     region.openWithSpec(1, 9, 8);
     RoundView.Builder view = createView(Phase.PHASE_OPEN).setRound(3).addBarredSites("barred");
