@@ -1,8 +1,5 @@
 package org.nareva.aggregator.rounds;
 
-import org.nareva.protocol.v1.RoundView;
-
-
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -53,6 +50,7 @@ import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.HostNotice;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.SpendRecord;
 import org.nareva.replication.PayloadWriter;
@@ -243,11 +241,14 @@ public class RegionalRounds implements RoundRole {
   }
 
   @Override
- public Optional<RoundView> createView(GroupState state) {
-   return replica.isAdopted() && RegionalPolicy.isRedirectOutdated(state.getRound(), subscription.getView()) ? Optional.empty() : RoundRole.super.createView(state);
- }
+  public Optional<RoundView> createView(GroupState state) {
+    return replica.isAdopted()
+            && RegionalPolicy.isRedirectOutdated(state.getRound(), subscription.getView())
+        ? Optional.empty()
+        : RoundRole.super.createView(state);
+  }
 
- @Override
+  @Override
   public boolean mayOfferSpec(Round round, String childId, long subscribedAtNanos) {
     return RegionalPolicy.mayOfferSpec(round, subscription.getView());
   }

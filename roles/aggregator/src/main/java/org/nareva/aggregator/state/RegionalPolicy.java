@@ -391,11 +391,13 @@ public final class RegionalPolicy {
   }
 
   /** A standby that adopts a region again must not send its sites to the assignee in between. */
- public static boolean isRedirectOutdated(Round round, RoundView nationalView) {
-   return round.getIsReplaced() && (nationalView.getRound() == 0 || nationalView.getAssignment().getNumber() != round.getAssignment().getNumber());
- }
+  public static boolean isRedirectOutdated(Round round, RoundView nationalView) {
+    return round.getIsReplaced()
+        && (nationalView.getRound() == 0
+            || nationalView.getAssignment().getNumber() != round.getAssignment().getNumber());
+  }
 
- /** Returns whether the national tier still collects under the spec of the regional round. */
+  /** Returns whether the national tier still collects under the spec of the regional round. */
   public static boolean mayOfferSpec(Round round, RoundView nationalView) {
     return !round.getIsReplaced()
         && nationalView.getPhase() == Phase.PHASE_COLLECTING

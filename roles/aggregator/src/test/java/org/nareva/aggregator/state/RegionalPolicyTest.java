@@ -1,8 +1,5 @@
 package org.nareva.aggregator.state;
 
-import org.nareva.aggregator.v1.Round;
-
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nareva.aggregator.state.TestRoster.assertProposesRefusal;
 import static org.nareva.aggregator.state.TestRoster.getProposals;
@@ -19,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.nareva.aggregator.v1.ChildAnswer;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Open;
+import org.nareva.aggregator.v1.Round;
 import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.protocol.RefusedException;
@@ -80,17 +78,22 @@ class RegionalPolicyTest {
   }
 
   @Test
- void formerStandbyRedirectsOnlyUnderTheNationalAssignment() {
-   Assignment.Builder assignment = Assignment.newBuilder().setNumber(2);
-   Round round = Round.newBuilder().setNumber(1).setAssignment(assignment).setIsReplaced(true).build();
-   RoundView.Builder view = createView(Phase.PHASE_ENDED);
+  void formerStandbyRedirectsOnlyUnderTheNationalAssignment() {
+    Assignment.Builder assignment = Assignment.newBuilder().setNumber(2);
+    Round round =
+        Round.newBuilder().setNumber(1).setAssignment(assignment).setIsReplaced(true).build();
+    RoundView.Builder view = createView(Phase.PHASE_ENDED);
 
-   assertThat(RegionalPolicy.isRedirectOutdated(round, view.setAssignment(assignment).build())).isFalse();
-   assertThat(RegionalPolicy.isRedirectOutdated(round, view.setAssignment(assignment.setNumber(3)).build())).isTrue();
-   assertThat(RegionalPolicy.isRedirectOutdated(round, RoundView.getDefaultInstance())).isTrue();
- }
+    assertThat(RegionalPolicy.isRedirectOutdated(round, view.setAssignment(assignment).build()))
+        .isFalse();
+    assertThat(
+            RegionalPolicy.isRedirectOutdated(
+                round, view.setAssignment(assignment.setNumber(3)).build()))
+        .isTrue();
+    assertThat(RegionalPolicy.isRedirectOutdated(round, RoundView.getDefaultInstance())).isTrue();
+  }
 
- @Test
+  @Test
   void laterNationalRoundReplacesAllOtherWork() {
     region.openWithSpec(1, 9, 8);
     RoundView.Builder view = createView(Phase.PHASE_OPEN).setRound(3).addBarredSites("barred");
