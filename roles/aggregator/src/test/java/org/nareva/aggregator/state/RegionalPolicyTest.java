@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.nareva.aggregator.v1.ChildAnswer;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Open;
+import org.nareva.aggregator.v1.Round;
 import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.protocol.RefusedException;
@@ -74,6 +75,22 @@ class RegionalPolicyTest {
     assertThat(decideActions(view))
         .contains(new Action.RequestHandover(1, "c8"))
         .noneMatch(Action.Propose.class::isInstance);
+  }
+
+  @Test
+  void formerStandbyRedirectsOnlyUnderTheNationalAssignment() {
+    Assignment.Builder assignment = Assignment.newBuilder().setNumber(2);
+    Round round =
+        Round.newBuilder().setNumber(1).setAssignment(assignment).setIsReplaced(true).build();
+    RoundView.Builder view = createView(Phase.PHASE_ENDED);
+
+    assertThat(RegionalPolicy.isRedirectOutdated(round, view.setAssignment(assignment).build()))
+        .isFalse();
+    assertThat(
+            RegionalPolicy.isRedirectOutdated(
+                round, view.setAssignment(assignment.setNumber(3)).build()))
+        .isTrue();
+    assertThat(RegionalPolicy.isRedirectOutdated(round, RoundView.getDefaultInstance())).isTrue();
   }
 
   @Test
