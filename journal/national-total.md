@@ -58,6 +58,15 @@ A prefetched file is not listed, so one of a failed derivation expires. Listed f
 | 300,000,000, 1, before those too | 87 | 14.7, 11.3, in rounds of 45 and 30 | 2,383 resident |
 
 The 2.0 s were 0.7 until the summary's acceptance, 0.8 until the commit, and 0.5 until the read. The first round also compiles the loops. Three SHA-256 passes are in series, each on one core: the summary's at the region and
-again at the national tier, and then the weights'. Only a tree hash would shorten them. 1,000,000,000 values were not run: one machine would need 70 GB of disk.
+again at the national tier, and then the weights'. Only a tree hash would shorten them.
+
+No round of 1,000,000,000 values was run: one machine would need about 70 GB of disk. This path's passes alone, under `-Xmx256m`, took 0.8 s to unmask, 2.1 s to pack, hash and write, and 4.1 s to hash the aggregate.
+
+At 4,000,000 values, with four regions of 8 and three national replicas 20 ms away, three alternating runs gave these times from the last seal to a reader, without each run's first round. The loads were 30 to 110, and the later build also has the regions' changes.
+
+| Build | Median, s | Worst, s | Median from the manifest, s |
+| --- | --- | --- | --- |
+| Before | 1.07, 1.08, 0.97 | 1.73, 1.43, 1.56 | 0.75, 0.72, 0.67 |
+| After | 0.75, 0.86, 0.59 | 0.87, 1.07, 0.61 | 0.39, 0.48, 0.32 |
 
 Under `-Xmx256m` at 110,000,000 values, `audit` verified three versions in 14 s and 420 MiB, and a restored replica replayed the last one's weights to their hash.
