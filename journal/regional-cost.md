@@ -161,6 +161,39 @@ When the leader is the bottleneck, each of 128 uploads holds a window of 512 KiB
   a round took 5.5 s instead of 3.5. No test failed; a thread dump found it.
 - Netty's BoringSSL engine reports `NEED_UNWRAP` after a delegated task although it has output to produce. The handshake needs a `wrap` after each task.
 
+## Third pass: the compilers' selection
+
+C2 compiled only listed classes, and the list lacked `PrefixParity`. Its XOR cost 34 of 148 ms for a contribution (async-profiler, `region.json`, 8 cores of a shared Xeon virtual machine).
+The runs below had load averages of 35 to 60, and equal runs differ by 20% there. Profiling adds about 8 ms.
+
+| Change, in order | Its own gain, ms | Region, ms |
+| --- | --- | --- |
+| None, profiled | | 158 |
+| The XOR as a plain loop over two arrays, in C2 | 34 to 0.8 | 118 |
+| No list: C2 takes any method after a million calls or iterations, and 20,000 in the masking and SHA classes | None, but nothing can be omitted | 119 |
+| C1 after 30 calls instead of 200 | Interpreted code: 15 to 4; compilers: 15 to 17 | 103 |
+| The [sum in a file](regional-sum.md), and `packBlock` without a vector that outlives an iteration | Packing: 3.4 to 0.1. Not profiled: | 95, 92, 93 |
+
+Alternately, `af6766a8` against `d68965b5`, which has other changes too: 171, 155, 165 against 111, 120, 96 ms, at load averages of 50 to 145. **The required 90 ms has not been shown, and the aim of 60 is out of reach.**
+One region of 39 with the links and period of `main.json`, both at the same time: 193 against 154 ms, the latter profiled. That is far from half. `main.json` itself was not run.
+
+| What remains, of 99 profiled ms | ms |
+| --- | --- |
+| TLS, TCP and framing: gRPC; between replicas | 14; 8 |
+| Compilers | 18 |
+| Unpack, lift and add; SHA-256; fingerprint; parity | 7; 5.5; 4.4; 0.8 |
+| Files | 9 |
+| Raft and the state machine | 9 |
+| Handlers, readers, signatures, scheduling, collections and the history's observers | 23 |
+
+Key holders now get the same options: 88 to 64 ms for a contribution, in one run each. Sites and the national tier keep their profiles, and exclude only libraries and generated code from C2.
+
+### Failures
+
+- The same thresholds with profiles cost a region 161 ms and a site 320, since most code then stays in C1's profiling tier. Without profiles a site cost 288.
+- Without type profiles, C2 boxes a vector that is the receiver of its own next operation. A new width check in `Fingerprint` did that, and took a fifth of a region's time at 110M values.
+  `RegionalKernelsTest` now runs the kernels with a region's options, and fails if they keep allocating.
+
 ## Not tried
 
 - Adding a payload in the pass that verifies it: about 2.5 ms, but a refused or uncommitted payload would have to be subtracted again.

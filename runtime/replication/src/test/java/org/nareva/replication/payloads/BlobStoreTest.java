@@ -78,6 +78,21 @@ class BlobStoreTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {16 << 20, (16 << 20) + 1, 33 << 20})
+  void backgroundFlushDoesNotDisturbTheSeal(int size) throws IOException {
+    byte[] content = TestCluster.createContent(1, size);
+    Blob blob = createBlob("replica", content);
+    for (int offset = 0; offset < size; offset += 1 << 20) {
+      blob.append(offset, ByteBuffer.wrap(content, offset, Math.min(1 << 20, size - offset)));
+    }
+
+    assertThat(blob.seal()).isTrue();
+    assertThat(blob.verify(/* rehash= */ true)).isTrue();
+    assertThat(writeFailures).isEmpty();
+    assertThat(directory.resolve("replica/uploads")).isEmptyDirectory();
+  }
+
   @Test
   void acceptsCopyOfOneOriginAndRelaysThatOrigin() throws IOException {
     byte[] content = TestCluster.createContent(1, 1000);
