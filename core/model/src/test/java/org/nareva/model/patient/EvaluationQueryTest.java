@@ -21,8 +21,6 @@ import org.nareva.model.ModelFile;
 import org.nareva.model.evaluation.Evaluation;
 import org.nareva.model.evaluation.PrivateEvaluation;
 import org.nareva.model.evaluation.PrivateEvaluation.Estimate;
-import org.nareva.privacy.Calibration;
-import org.nareva.privacy.Query;
 import org.nareva.privacy.Release;
 import org.nareva.records.CodeSystem;
 import org.nareva.records.CsvRecords;
@@ -35,8 +33,6 @@ class EvaluationQueryTest {
   private static final int DIMENSION = 1000;
   private static final int TRIAL_COUNT = 400;
   private static final EvaluationSettings SETTINGS = new EvaluationSettings(0.5, Map.of());
-  private static final Calibration CALIBRATION =
-      Calibration.compute(Query.PATIENT_STATISTICS, DIMENSION, 8, 8, 1L << 33);
 
   /**
    * The logits are unit Gaussians whose means differ by 1, so the AUC is 0.7602. A fifth is
@@ -238,12 +234,8 @@ class EvaluationQueryTest {
       EvaluationQuery query, HeldOutSum sum, Random random, double noise, double patientSize)
       throws IOException {
     double[] total = new double[query.getLength()];
-    sum.computeTotal()
-        .roundValues(
-            CALIBRATION,
-            (index, value) ->
-                total[index] =
-                    (double) value / CALIBRATION.getGrid() + noise * random.nextGaussian());
+    sum.computeTotal().addTo(total);
+    Arrays.setAll(total, index -> total[index] + noise * random.nextGaussian());
     return query.estimateQuality(total, noise, patientSize).groups().getFirst();
   }
 }

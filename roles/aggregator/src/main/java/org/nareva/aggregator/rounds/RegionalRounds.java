@@ -50,6 +50,7 @@ import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.HostNotice;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.SpendRecord;
 import org.nareva.replication.PayloadWriter;
@@ -237,6 +238,14 @@ public class RegionalRounds implements RoundRole {
     return subscription.getView().getRound() == timed.state().getRound().getNumber()
         ? subscription.getOpenedAtNanos()
         : timed.openedAtNanos();
+  }
+
+  @Override
+  public Optional<RoundView> createView(GroupState state) {
+    return replica.isAdopted()
+            && RegionalPolicy.isRedirectOutdated(state.getRound(), subscription.getView())
+        ? Optional.empty()
+        : RoundRole.super.createView(state);
   }
 
   @Override
