@@ -30,3 +30,11 @@ A site took 5 file descriptors of the host's process, and with standbys at least
 | One listener a site, and the replica from the TLS name | 18,300 descriptors at 6,100 sites, before any second connection |
 | The proxy in each sites' process | Its CPU time would count as the sites', and a kill would lose its counters. |
 | One more proxy process for each further 500 sites | Chosen. A small run starts none. |
+
+It ran with 1,100 sites, in 3 proxy processes, and a standby adopted a region of 275 in mid-round. It has not run with 6,100.
+
+## A third of all sites offline
+
+`workloads/site-outage.json` ran once, at a load of about 50. Every round was saved, and rounds with no outage took 2.0 to 4.3 s after the first.
+The round in which 46 of 140 sites crashed took 5.1 s, and the rounds without them 1.8 to 3.7 s. After their return from a network outage a round took 2.3 s.
+After their restart it took 5.1 s, and had 130 sites, with their cold JVMs on the same cores. That misses the target of 20%, and one run at this load cannot separate the causes.

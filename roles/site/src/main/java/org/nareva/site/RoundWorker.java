@@ -240,10 +240,11 @@ final class RoundWorker implements Runnable {
     try (release) {
       Signed header = release.buildPayload(modelFile);
       PlatformTask.run(() -> site.outbox().syncPayload(round));
-      if (!awaitPermission(release, snapshotDirectory)) {
-        return;
-      }
-      recordRelease(header, release.getOutcome(), ReleaseTerms.create(site.config(), draw.spec()));
+      do {
+        if (!awaitPermission(release, snapshotDirectory)) {
+          return;
+        }
+      } while (!recordRelease(header, release, ReleaseTerms.create(site.config(), draw.spec())));
     } catch (IOException | RuntimeException failure) {
       release.awaitEnd();
       if (failure instanceof RefusedException refusal
@@ -313,13 +314,19 @@ final class RoundWorker implements Runnable {
     }
   }
 
-  private void recordRelease(Signed header, TrainingOutcome outcome, ReleaseTerms terms)
+  /** Returns false if the grant expired before the ledger's commit could start. */
+  private boolean recordRelease(Signed header, ScheduledRelease release, ReleaseTerms terms)
       throws IOException, InterruptedException {
-    PlatformTask.run(
-        () -> site.ledger().recordRelease(header, stateMachine.getCap(), outcome, terms));
+    TrainingOutcome outcome = release.getOutcome();
+    long cap = stateMachine.getCap();
+    if (!PlatformTask.call(
+        () -> site.ledger().recordReleaseIf(release::hasGrant, header, cap, outcome, terms))) {
+      return false;
+    }
     site.unpaidTrainingLimit().recordPayment();
     payloadVerified = true;
     emitEvent(new SiteEvent.Recorded(round, header));
+    return true;
   }
 
   private void deliverRelease(LedgerEntry entry) throws IOException, InterruptedException {

@@ -1,5 +1,6 @@
 package org.nareva.site.ledger;
 
+import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -200,8 +201,18 @@ public final class Ledger implements AutoCloseable {
   }
 
   /** Commits a new release and its spend. Refuses one that {@link LedgerState#canRecord} does. */
-  public synchronized void recordRelease(
+  public void recordRelease(
       Signed signedHeader, long cap, TrainingOutcome training, ReleaseTerms terms)
+      throws IOException {
+    var _ = recordReleaseIf(() -> true, signedHeader, cap, training, terms);
+  }
+
+  /**
+   * Like {@link #recordRelease}, but returns false and changes nothing unless {@code mayPay} holds
+   * directly before the commit. Under load, a grant can expire on the way here.
+   */
+  public synchronized boolean recordReleaseIf(
+      BooleanSupplier mayPay, Signed signedHeader, long cap, TrainingOutcome training, ReleaseTerms terms)
       throws IOException {
     Header header = SiteHeader.parse(signedHeader);
     LedgerState current = getState();
@@ -215,10 +226,13 @@ public final class Ledger implements AutoCloseable {
                   current.totalSpent(),
                   cap));
     }
-    appendEntry(
-        new LedgerEntry(Origin.DRAWN, signedHeader, Instant.now().toString(), null, training),
-        terms);
+    var entry = new LedgerEntry(Origin.DRAWN, signedHeader, Instant.now().toString(), null, training);
+    if (!mayPay.getAsBoolean()) {
+      return false;
+    }
+    appendEntry(entry, terms);
     hasDrawnRelease = true;
+    return true;
   }
 
   /** Commits a header that this site signed earlier. The caller has verified the signature. */

@@ -17,6 +17,22 @@ class LedgerTest {
 
   @TempDir Path directory;
 
+  @Test
+  void recordsNothingOnceTheGrantHasExpired() throws IOException {
+    Header header =
+        Header.newBuilder().setSiteId(SITE_ID).setRound(1).setCost(5).setTotalSpent(5).build();
+    Signed signed = Signed.newBuilder().setBody(header.toByteString()).build();
+    try (Ledger ledger = Ledger.open(directory, SITE_ID)) {
+      for (boolean hasGrant : new boolean[] {false, true}) {
+        assertThat(
+                ledger.recordReleaseIf(
+                    () -> hasGrant, signed, 10, TrainingOutcome.SUCCEEDED, TestFederation.TERMS))
+            .isEqualTo(hasGrant);
+        assertThat(ledger.getState().totalSpent()).isEqualTo(hasGrant ? 5 : 0);
+      }
+    }
+  }
+
   /** The log of a process that was killed before its fsync can still vanish in a power loss. */
   @Test
   void keepsRecoveredReleaseAfterLosingWriteAheadLog() throws IOException {
