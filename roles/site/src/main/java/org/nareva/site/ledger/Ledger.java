@@ -1,6 +1,5 @@
 package org.nareva.site.ledger;
 
-import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -10,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.nareva.config.ConfigException;
@@ -212,7 +212,11 @@ public final class Ledger implements AutoCloseable {
    * directly before the commit. Under load, a grant can expire on the way here.
    */
   public synchronized boolean recordReleaseIf(
-      BooleanSupplier mayPay, Signed signedHeader, long cap, TrainingOutcome training, ReleaseTerms terms)
+      BooleanSupplier mayPay,
+      Signed signedHeader,
+      long cap,
+      TrainingOutcome training,
+      ReleaseTerms terms)
       throws IOException {
     Header header = SiteHeader.parse(signedHeader);
     LedgerState current = getState();
@@ -226,7 +230,8 @@ public final class Ledger implements AutoCloseable {
                   current.totalSpent(),
                   cap));
     }
-    var entry = new LedgerEntry(Origin.DRAWN, signedHeader, Instant.now().toString(), null, training);
+    var entry =
+        new LedgerEntry(Origin.DRAWN, signedHeader, Instant.now().toString(), null, training);
     if (!mayPay.getAsBoolean()) {
       return false;
     }
