@@ -174,7 +174,8 @@ The runs below had load averages of 35 to 60, and equal runs differ by 20% there
 | C1 after 30 calls instead of 200 | Interpreted code: 15 to 4; compilers: 15 to 17 | 103 |
 | The [sum in a file](regional-sum.md), and `packBlock` without a vector that outlives an iteration | Packing: 3.4 to 0.1. Not profiled: | 95, 92, 93 |
 
-Alternately, `af6766a8` against `d68965b5`, which has other changes too: 171, 155, 165 against 111, 120, 96 ms, at load averages of 50 to 145. **The required 90 ms has not been shown, and the aim of 60 is out of reach.**
+Alternately, `af6766a8` against `d68965b5`, which has other changes too: 171, 155, 165 against 111, 120, 96 ms, at load averages of 50 to 145.
+Against `818ad04f`, at 27 to 80: 150, 136, 165 against 101, 89, 108 ms. **The required 90 ms was met in one run of three, and the aim of 60 is out of reach.**
 One region of 39 with the links and period of `main.json`, both at the same time: 193 against 154 ms, the latter profiled. That is far from half. `main.json` itself was not run.
 
 | What remains, of 99 profiled ms | ms |
