@@ -44,7 +44,7 @@ public final class RoundSpec {
   /** The current one of the hospital unit: mechanism 4, with a correction of the slope. */
   public static final int HOSPITAL_MECHANISM = 7;
 
-  /** The current one of the patient unit: wide sums, and Newton steps for the built-in model. */
+  /** The current one of the patient unit: rotated sums, and Newton steps for the built-in model. */
   public static final int PATIENT_MECHANISM = 6;
 
   /** Differs from mechanism 4 only in the rounds that evaluate the final model. */
@@ -227,7 +227,7 @@ public final class RoundSpec {
                 isStoredPatientRound
                     ? computeStoredCalibration(roster, query, floor)
                     : settings.computeCalibration(
-                        settings.dimension(), roster.getSites().size(), floor));
+                        settings.dimension(), roster.getSizeClasses(), floor));
     if (mechanism == FORMAT_1_MECHANISM) {
       calibration = calibration.withoutModulusSwitch();
     }
@@ -279,7 +279,7 @@ public final class RoundSpec {
         roster,
         checkedIn,
         floor ->
-            roster.getSettings().computeCalibration(dimension, roster.getSites().size(), floor));
+            roster.getSettings().computeCalibration(dimension, roster.getSizeClasses(), floor));
   }
 
   /** Under mechanisms 3 to 5, the patient unit's ranges depended on the roster. */
