@@ -17,13 +17,14 @@ class SimulateCommandTest {
   @Test
   void patientUnitApproachesPooledTrainingWhereTheHospitalUnitDoesNot() throws IOException {
     JsonNode patient = simulateFile("privacy.unit = 'patient'", "--baselines").parseJson();
-    JsonNode hospital =
-        simulateFile("privacy.unit = 'hospital'", "--max-dimension=1000").parseJson();
+    CommandResult result = simulateFile("privacy.unit = 'hospital'", "--max-dimension=1000");
+    JsonNode hospital = result.parseJson();
 
     double auc = patient.get(11).get("auc").asDouble();
     assertThat(patient.get(13).get("model").asString()).isEqualTo("pooled");
     assertThat(auc).isCloseTo(patient.get(13).get("auc").asDouble(), within(0.03));
     assertThat(auc).isGreaterThan(hospital.get(11).get("auc").asDouble());
+    assertThat(result.err()).contains("risk_calibration is unreliable");
   }
 
   @Test

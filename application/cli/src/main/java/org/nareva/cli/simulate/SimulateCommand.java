@@ -1,5 +1,6 @@
 package org.nareva.cli.simulate;
 
+import org.nareva.model.hospital.RiskCalibration;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.io.Closer;
@@ -152,6 +153,13 @@ final class SimulateCommand implements Callable<Integer> {
         RecordSource scored =
             FeatureMap.fromModel(model, settings.records()).convertSource(heldOut);
         addScore("round " + round, round, Evaluation.createReport(model.values(), scored));
+      }
+      if (round == roundCount && RiskCalibration.fromWeights(model) == RiskCalibration.UNRELIABLE) {
+        spec.commandLine()
+            .getErr()
+            .println(
+                "Warning: the last version's risk_calibration is unreliable: the privacy noise is too"
+                    + " high. Add sites, raise privacy.epsilon, or use the patient unit.");
       }
     }
     if (trainsBaselines) {
