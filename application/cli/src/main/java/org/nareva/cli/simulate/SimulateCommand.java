@@ -1,6 +1,5 @@
 package org.nareva.cli.simulate;
 
-import org.nareva.model.hospital.RiskCalibration;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.io.Closer;
@@ -29,6 +28,7 @@ import org.nareva.model.ServerOptimizer;
 import org.nareva.model.evaluation.CalibrationLine;
 import org.nareva.model.evaluation.Evaluation;
 import org.nareva.model.fitting.ReferenceModel;
+import org.nareva.model.hospital.RiskCalibration;
 import org.nareva.model.hospital.UpdateLayout;
 import org.nareva.model.patient.RoundLayout;
 import org.nareva.privacy.Calibration;
