@@ -26,3 +26,6 @@ The price is an order among the seals. In `tenth.json` three regions wait for th
 | 10 to 30 s | 100% |
 
 The mean seal is at 5.2 to 5.7 s. A longer training raises the timeout to a tenth of the round's age, which this sweep does not cover.
+
+On real processes, with the paced heartbeats: one run of `experiments/workloads/short-outages.json` on `9fdd8c85`, on a shared machine with a load of 60 to 80. Each round cut off one site in a region of 80 and one in a region of 12,
+about 1.4 s before their releases. After 2 and 3 s both were included. After 4, 6, 10 and 30 s both were omitted, and those rounds took 7.2 to 11.3 s.
