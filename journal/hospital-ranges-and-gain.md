@@ -59,6 +59,10 @@ docs/reference/risk-calibration.md has the final results, from the real `simulat
 - A gain that follows a random walk reached 8.7 on Diabetes 130, where 1.2 was right, on noise alone. It now reverts to its prior.
 - Tracking both parameters at 48 sites with 20% of each round was worse than with 6% and more final rounds: the features move them faster than they can be measured.
 - The last version at 48 sites is *less* exactly calibrated than with the slope search, which had slopes of 0.91 to 1.07 on Diabetes 130, and 0.85 to 1.12 on `nearly_separable`. The curves move the intercept more, and
-  a Gaussian filter needs more rounds than a grid to reach a gain of 10. Those versions are labelled `unreliable`.
+  a Gaussian filter needs more rounds than a grid to reach a gain of 10. Most such versions are labelled `unreliable`.
+- With the prior gain of 2.3, version 2 of 1,400 sites and 2,160 rounds had a slope of 0.37, since its weights are long from the start. The first gain and its variance now fall with the weights' length, and
+  a long plan's first rounds have larger shares. That gave 0.86 to 1.24. The figures in the table above predate this and other changes of constants.
+
+At 48 sites, 6 to 14 of 18 to 24 runs of `rare_outcome` passed under each of the last settings tried, with slopes of up to 3. Nearly all were labelled `unreliable`.
 
 A weak column can lock on a range that is one deviation off. A constant pulse from every column would prevent that where the noise is low; it was not tried.

@@ -229,6 +229,18 @@ def test_sum_of_400000_patients_is_not_projected(
     assert float(load_file(output)["scale"]) == 350_000
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="float32 limits the sum to 400,000 clip norms"
+)
+def test_sum_of_500000_patients_is_not_projected(
+    output: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("NAREVA_UNIT", "patient")
+    monkeypatch.setenv("NAREVA_CLIP_NORM", "1")
+    nareva.run_patient_trainer(lambda _: [{"scale": 0.875}] * 500_000)
+    assert float(load_file(output)["scale"]) == 437_500
+
+
 def test_sums_a_sparse_gradient(output: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("NAREVA_UNIT", "patient")
     monkeypatch.setenv("NAREVA_CLIP_NORM", "1")
