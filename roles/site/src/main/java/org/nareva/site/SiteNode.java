@@ -1,7 +1,6 @@
 package org.nareva.site;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -17,8 +16,10 @@ import org.nareva.config.NodeConfig;
 import org.nareva.config.Optimizer;
 import org.nareva.config.PrivacyUnit;
 import org.nareva.config.RecordsConfig;
+import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.config.Settings;
+import org.nareva.model.ModelDescription;
 import org.nareva.model.ModelFile;
 import org.nareva.model.Trainer;
 import org.nareva.model.hospital.ReadmissionTrainer;
@@ -111,9 +112,14 @@ public final class SiteNode implements AutoCloseable {
       var outbox = new Outbox(directory);
       ReleaseWarmUp.runAtStartUp(config, outbox, process.getSiteCount());
       var models = new ModelCache(directory);
-      String initialHash = config.getRoster().getSettings().initialModelSha256();
-      if (initialHash != null) {
-        models.seedWeights(config.getInitialModelFile(), ByteString.fromHex(initialHash));
+      Roster roster = config.getRoster();
+      if (roster.getSettings().initialModelSha256() != null) {
+        models.seedWeights(
+            config.getInitialModelFile(),
+            new ModelDescription(
+                roster.getFederation(),
+                ModelDescription.Privacy.PUBLIC,
+                roster.getSettings().records()));
       }
       var training = new Training(config, plan);
       Optional<SnapshotWatcher> snapshotWatcher =
