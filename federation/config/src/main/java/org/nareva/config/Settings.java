@@ -10,9 +10,10 @@ import org.nareva.model.Checkpoint;
 import org.nareva.model.ModelDescription;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.TrainingSettings;
-import org.nareva.model.hospital.CalibratedOptimizer;
+import org.nareva.model.hospital.HospitalOptimizer;
 import org.nareva.privacy.Budget;
 import org.nareva.privacy.Calibration;
+import org.nareva.privacy.SizeClasses;
 import org.nareva.privacy.SumRange;
 import org.nareva.records.FeatureMap;
 import org.nareva.records.RecordSchema;
@@ -168,12 +169,12 @@ public record Settings(
   public Checkpoint createBuiltInModel() {
     return switch (optimizer) {
       case AVERAGING, NEWTON -> ServerOptimizer.createInitial(dimension);
-      case CALIBRATED -> CalibratedOptimizer.createInitial(dimension);
+      case CALIBRATED -> createHospitalOptimizer().createInitial();
     };
   }
 
-  public CalibratedOptimizer createCalibratedOptimizer(long plannedRounds) {
-    return new CalibratedOptimizer(dimension, serverRate, clipNorm, plannedRounds, records);
+  public HospitalOptimizer createHospitalOptimizer() {
+    return new HospitalOptimizer(dimension, serverRate, clipNorm, budget.plannedRounds(), records);
   }
 
   /** Returns the number of rounds that the budget and max_rounds allow. */
@@ -183,39 +184,34 @@ public record Settings(
   }
 
   /** Throws IllegalArgumentException if no parameters are within the allowance and the limits. */
-  public Calibration computeCalibration(int valueCount, int rosterSize, int floor) {
-    SumRange range = unit == PrivacyUnit.PATIENT ? SumRange.WIDE : SumRange.NARROW;
+  public Calibration computeCalibration(int valueCount, SizeClasses sizes, int floor) {
+    SumRange range = unit == PrivacyUnit.PATIENT ? SumRange.ROTATED : SumRange.NARROW;
     return Calibration.compute(
-        unit.getQuery(), range, valueCount, rosterSize, floor, budget.getAllowance());
+        unit.getQuery(), range, valueCount, sizes, floor, budget.getAllowance());
   }
 
   /** Returns the map with which the built-in trainer reads records. */
   public FeatureMap createTrainingMap() {
-    return unit == PrivacyUnit.PATIENT
-        ? FeatureMap.createRaw(dimension, records)
-        : FeatureMap.createLogarithmic(dimension, records);
+    return FeatureMap.createRaw(dimension, records);
   }
 
   /** Requires that {@code model} may become a version under these settings. */
   public void requirePublishable(TensorInfo model) throws InvalidTensorFileException {
     ModelDescription.requirePublishable(model, records);
-    if (FeatureMap.fromModel(model, records).hasKnots() && unit != PrivacyUnit.PATIENT) {
-      throw new InvalidTensorFileException(
-          "the model was trained under the patient unit, whose features the hospital unit lacks");
-    }
+    var _ = FeatureMap.fromModel(model, records);
   }
 
   /**
    * Requires a calibration at the smallest floor, where the noise is largest. A roster below that
    * floor passes, because none of its rounds gets a spec.
    */
-  void requireCalibration(int siteCount) {
+  void requireCalibration(SizeClasses sizes) {
     int floor = Calibration.computeFloor(minSites, floorFraction, 0);
-    if (floor > siteCount) {
+    if (floor > sizes.siteCount()) {
       return;
     }
     try {
-      computeCalibration(dimension, siteCount, floor);
+      computeCalibration(dimension, sizes, floor);
     } catch (IllegalArgumentException e) {
       throw new ConfigException("privacy: " + e.getMessage(), e);
     }

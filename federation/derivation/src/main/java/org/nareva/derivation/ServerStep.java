@@ -15,11 +15,13 @@ import org.nareva.model.ModelDescription;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.hospital.CalibratedOptimizer;
 import org.nareva.model.hospital.CalibratedOptimizer.Turnout;
+import org.nareva.model.hospital.HospitalOptimizer;
 import org.nareva.model.hospital.RiskCalibration;
 import org.nareva.model.nesterov.NesterovOptimizer;
 import org.nareva.model.patient.NewtonOptimizer;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Release;
+import org.nareva.privacy.SumRange;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Version;
 import org.nareva.tensors.FloatSource;
@@ -151,15 +153,20 @@ public final class ServerStep {
         previous,
         previousPaths,
         settings.dimension(),
-        _ -> openUpdate(),
+        this::openUpdate,
         description,
         nextPaths,
         deltaFile);
   }
 
-  /** Returns the server rate times the mean update, for one thread to read by chunk. */
-  private FloatSource openUpdate() {
+  /**
+   * Returns the server rate times the mean update, for one thread to read {@code segment} by chunk.
+   */
+  private FloatSource openUpdate(Segment segment) throws IOException {
     float scale = (float) (settings.serverRate() * getUnit() / rosterWeight);
+    if (calibration.sumRange() == SumRange.ROTATED) {
+      return new RotatedTotal(aggregate).restoreSegment(segment, scale);
+    }
     int[] sums = new int[Segment.CHUNK_LENGTH];
     return new FloatSource() {
       @Override
@@ -202,14 +209,18 @@ public final class ServerStep {
 
   /** As {@link #apply(Path)}. Overwrites the values of {@code previousState}. */
   public Checkpoint apply(FloatTensors previousState) throws IOException {
-    int[] sums = aggregate.toArray();
+    RotatedTotal.ScaledValues total =
+        calibration.sumRange() == SumRange.ROTATED
+            ? new RotatedTotal(aggregate).restoreAll()
+            : new RotatedTotal.ScaledValues(aggregate.toArray(), 1);
+    int[] sums = total.values();
     var step =
         new ServerOptimizer.Step(
             sums,
             settings.dimension(),
-            getUnit(),
+            getUnit() * total.factor(),
             rosterWeight,
-            calibration.getStandardDeviation(siteCount));
+            calibration.getStandardDeviation(siteCount) / total.factor());
     var turnout =
         new Turnout(
             listedTurnout.listedWeight() * estimateTrainedFraction(calibration, sums, siteCount),
@@ -217,7 +228,8 @@ public final class ServerStep {
     if (settings.optimizer() == Optimizer.NEWTON && mechanism >= RoundSpec.PATIENT_MECHANISM) {
       return NewtonOptimizer.applyStep(
           previousState,
-          step.aggregate(),
+          sums,
+          calibration.getUnit() * total.factor(),
           calibration,
           siteCount,
           turnout.remainingRounds(),
@@ -233,15 +245,20 @@ public final class ServerStep {
           settings.records(),
           mechanism);
     }
+    if (HospitalOptimizer.ownsState(previousState)) {
+      return settings.createHospitalOptimizer().applyStep(previousState, step, turnout);
+    }
     if (!CalibratedOptimizer.ownsState(previousState)) {
       return new ServerOptimizer(settings.serverRate()).applyStep(previousState, step);
     }
-    CalibratedOptimizer optimizer =
-        settings.createCalibratedOptimizer(settings.budget().plannedRounds());
-    if (mechanism == RoundSpec.HOSPITAL_MECHANISM) {
-      return optimizer.applyStep(previousState, step, turnout);
-    }
-    Checkpoint next = optimizer.replayStep(previousState, step, turnout);
+    Checkpoint next =
+        new CalibratedOptimizer(
+                settings.dimension(),
+                settings.serverRate(),
+                settings.clipNorm(),
+                settings.budget().plannedRounds(),
+                settings.records())
+            .applyStep(previousState, step, turnout);
     return mechanism == RoundSpec.FORMAT_2_MECHANISM
         ? RiskCalibration.applyMechanism2Label(next)
         : next;
