@@ -28,6 +28,7 @@ import org.nareva.model.ServerOptimizer;
 import org.nareva.model.evaluation.CalibrationLine;
 import org.nareva.model.evaluation.Evaluation;
 import org.nareva.model.fitting.ReferenceModel;
+import org.nareva.model.hospital.RiskCalibration;
 import org.nareva.model.hospital.UpdateLayout;
 import org.nareva.model.patient.RoundLayout;
 import org.nareva.privacy.Calibration;
@@ -152,6 +153,13 @@ final class SimulateCommand implements Callable<Integer> {
         RecordSource scored =
             FeatureMap.fromModel(model, settings.records()).convertSource(heldOut);
         addScore("round " + round, round, Evaluation.createReport(model.values(), scored));
+      }
+      if (round == roundCount && RiskCalibration.fromWeights(model) == RiskCalibration.UNRELIABLE) {
+        spec.commandLine()
+            .getErr()
+            .println(
+                "Warning: the last version's risk_calibration is unreliable: the privacy noise is too"
+                    + " high. Add sites, raise privacy.epsilon, or use the patient unit.");
       }
     }
     if (trainsBaselines) {
