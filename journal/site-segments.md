@@ -63,3 +63,16 @@ On the loaded Xeon, with a heap of 242 MiB: an own trainer of 110M values in 200
 
 What remains of a contribution to `region.json`, in ms on the Xeon: the passes over segments 75, compilers 18, decoding and checking the model 15, network and control 26, keys, hash and files 16, collections 5, the trainer 3.
 `QuantizedCopy.decodeChunk` alone takes 8, with a branch for each code.
+
+## The whole round
+
+At `79165351` on the same EPYC, with dense models. The 110M workload has 8 sites, unlimited links and `period_s` 20.
+
+| Run | Rounds, s | From the seal to a reader, s |
+| --- | --- | --- |
+| 110M values, the machine's first large run | 13.0, 10.7, 7.5 | 7.3, 3.8, 4.7 |
+| 110M values, its second | 7.2, 6.7, 6.6 | 3.5, 3.9, 3.8 |
+| `transformer-local.json`, once | 24.9, 19.0, 17.2 | 9.2, 4.2, 3.3 |
+
+Each of three new machines was slower in its first large run; the cause was not established. In a warm round the releases are recorded at 1.8 s, of which the first 0.75 s is the schedule's.
+Before sites started from their own copy of the initial model and applied deltas between rounds, `transformer-local.json` took 54, 40 and 33 s, of which the last download took 36, 23 and 16.
