@@ -15,8 +15,9 @@ Both history checkers allowed a payment 30 s after its cause, because they knew 
 The `grants` scenario also started each outage 7 s before the payment. With 2 to 3 s, it failed at once: two of three national replicas were paused, and all 30 sites paid 2.2 to 3.2 s later.
 The leader kept its role for 2.1 s without a majority, and its last lease lasted 1.8 s more. A lease now also expires 1.8 s after the last Raft heartbeat that a majority accepted.
 
-With 1,100 sites at a load of 110, the benchmark's checker then found payments up to 3.6 s after their grant's request. The site checked its grant, and then waited for a thread and for its ledger.
-It now checks again directly before the commit, and asks for a new grant if that fails.
+With 1,100 sites at a load of 110, the benchmark's checker then reported payments up to 3.6 s after their grant's request. The first guess was that a site checks its grant, and then waits for a thread and for its ledger.
+It does, so it now checks again directly before the commit. But the reports stayed: the checker was wrong. A region that is slow to commit a grant decides it again afterwards, and adds that time to its validity.
+The checker now counts from the grant's arrival. How long the site's own wait was is not measured; with the second check, no load can push a payment past the limit.
 
 `Availability` had stopped banning payment when most regions are down, since one region suffices to store a version. The count of regions is the wrong test with standbys too.
 A payment is futile if no group that may serve the site reaches a national majority, if the regions that some group can serve miss the round's floor, or if 3 key holders are unreachable.

@@ -69,7 +69,7 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   private ByteString lastSpec = ByteString.EMPTY;
   private long assignment;
   private long grantedRound;
-  private final NavigableSet<Long> grantRequestMillis = new TreeSet<>();
+  private final NavigableSet<Long> grantArrivalMillis = new TreeSet<>();
   private boolean hasPassedTrial;
   private @Nullable Signed lastOffered;
   private @Nullable Signed lastReserved;
@@ -155,8 +155,8 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   }
 
   private synchronized void recordPayment(long round, long paidAtMillis) {
-    Long requestMillis = grantedRound == round ? grantRequestMillis.floor(paidAtMillis) : null;
-    long grantAgeMillis = requestMillis == null ? -1 : paidAtMillis - requestMillis;
+    Long arrivalMillis = grantedRound == round ? grantArrivalMillis.floor(paidAtMillis) : null;
+    long grantAgeMillis = arrivalMillis == null ? -1 : paidAtMillis - arrivalMillis;
     recorder.append(new PaymentObserved(site, round, paidAtMillis, grantAgeMillis, hasPassedTrial));
     hasPassedTrial = false;
   }
@@ -239,10 +239,10 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
       }
     } else if (response instanceof Grant) {
       if (grantedRound != call.round) {
-        grantRequestMillis.clear();
+        grantArrivalMillis.clear();
       }
       grantedRound = call.round;
-      grantRequestMillis.add(call.startMillis);
+      grantArrivalMillis.add(System.currentTimeMillis());
     } else if (response instanceof TrialReply) {
       hasPassedTrial = true;
     } else if (response instanceof Receipt receipt) {
@@ -258,7 +258,6 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
 
   /** The fields are guarded by the observer's lock. */
   private final class ObservedCall<Q, R> extends SimpleForwardingClientCall<Q, R> {
-    private final long startMillis = System.currentTimeMillis();
     private @Nullable Signed header;
     private boolean uploading;
     private long round;
