@@ -59,17 +59,17 @@ record RotatedRange(int dimension, SizeClasses sizes, int step, double noiseBoun
 
   /** Returns the limit of a site's values before noise, in units of a release. */
   long computeValueLimit(int modulus, int maxPatientCount) {
-    return computeSignalRange(modulus) * maxPatientCount / countPatients(modulus);
+    return Math.ceilDiv(computeSharedRange(modulus) * maxPatientCount, countPatients(modulus));
   }
 
   /** Returns the product of the grid and the patient count for which the limits suffice. */
   private double computeCapacity(int modulus) {
-    // Each site's limit is rounded down.
-    return (double) (computeSignalRange(modulus) - sizes.siteCount()) * step / getValueFraction();
+    return (double) computeSharedRange(modulus) * step / getValueFraction();
   }
 
-  private long computeSignalRange(int modulus) {
-    return modulus / 2 - (long) Math.ceil(noiseBound);
+  /** Reserves one unit for each site, whose limit is rounded up. */
+  private long computeSharedRange(int modulus) {
+    return modulus / 2 - (long) Math.ceil(noiseBound) - sizes.siteCount();
   }
 
   private double computeRangeFor(int defaultPatientCount) {

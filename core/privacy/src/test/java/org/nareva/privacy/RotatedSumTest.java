@@ -84,6 +84,29 @@ class RotatedSumTest {
     assertThat(computeNorm(restored) / calibration.getGrid()).isGreaterThan(0.995 * patientCount);
   }
 
+  /** The other sites' classes determine the modulus, so this site's share is about one unit. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 50, 150})
+  void smallClassAmongLargeOnesKeepsItsWeight(int size) {
+    int[] sizes = new int[1400];
+    Arrays.fill(sizes, 50_000);
+    sizes[0] = size;
+    Calibration calibration =
+        Calibration.compute(
+            Query.PATIENT_STATISTICS,
+            SumRange.ROTATED,
+            Segment.LENGTH - 1,
+            SizeClasses.create(sizes),
+            Calibration.computeFloor(8, 2.0 / 3, sizes.length),
+            new Budget(3, 1e-6, 2160).getAllowance());
+
+    long[] rounded =
+        createSum(drawVector(calibration.dimension(), size)).roundValues(calibration, size);
+
+    double norm = computeNorm(Arrays.stream(rounded).asDoubleStream().toArray());
+    assertThat(norm / calibration.getGrid()).isCloseTo(size, withinPercentage(0.5));
+  }
+
   /** The sums are rotations of vectors that the cube, the ball, or both cut. */
   @ParameterizedTest
   @CsvSource({"2000, 1", "2000, 300", "1100000, 300", "1100000, 8388608"})
