@@ -35,6 +35,7 @@ import org.nareva.documents.RoundSpec;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.Trainer;
 import org.nareva.model.hospital.CalibratedOptimizer;
+import org.nareva.privacy.Rotation;
 import org.nareva.protocol.RefusedException;
 import org.nareva.records.TimeBudget;
 import org.nareva.site.BubblewrapJvm;
@@ -431,10 +432,7 @@ class CommandTrainerTest {
           training.computePatientSum(TrainingInput.wrap(MODEL), spec, schedule);
 
       assertThat(result.outcome()).isEqualTo(TrainingOutcome.LATE);
-      assertThat(
-              RoundedUpdates.readValues(result.sum(), 3, spec.getCalibration().quantizationStep())[
-                  0])
-          .isEqualTo(100L * spec.getCalibration().getGrid());
+      assertRotatedSum(result, spec, 100);
       assertThat(training.getDuration()).hasMillis(80);
 
       sum[1] = Float.NaN;
@@ -459,10 +457,7 @@ class CommandTrainerTest {
           training.computePatientSum(
               TrainingInput.wrap(MODEL), spec, ReleaseSchedule.create(duration, 3));
 
-      assertThat(
-              RoundedUpdates.readValues(result.sum(), 3, spec.getCalibration().quantizationStep())[
-                  0])
-          .isEqualTo(25L * spec.getCalibration().getGrid());
+      assertRotatedSum(result, spec, 25);
     }
   }
 
@@ -655,5 +650,17 @@ class CommandTrainerTest {
     try (OutputStream output = Files.newOutputStream(code.resolve(name))) {
       Safetensors.writeFloats(output, model);
     }
+  }
+
+  /** {@code expectedValue} is the sum's only nonzero value, at index 0 and in clip norms. */
+  private static void assertRotatedSum(
+      Training.PatientResult result, RoundSpec spec, double expectedValue) throws IOException {
+    double[] rotated = new double[spec.getPaddedLength()];
+    rotated[0] = expectedValue * spec.getCalibration().getGrid();
+    var rotation = new Rotation(rotated.length);
+    rotation.rotateSpan(rotation.findSpan(0), rotated, 0);
+
+    assertThat(RoundedUpdates.readValues(result.sum(), 3, spec.getCalibration().quantizationStep()))
+        .isEqualTo(Arrays.stream(rotated).mapToLong(Math::round).toArray());
   }
 }
