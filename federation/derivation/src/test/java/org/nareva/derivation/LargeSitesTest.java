@@ -141,6 +141,31 @@ class LargeSitesTest {
     assertThat((double) streamed[0]).isCloseTo(patientCount, withinPercentage(0.01));
   }
 
+  /** Its sum is 50 times that of a site of 20,000, once the model predicts their mean risk. */
+  @Test
+  void builtInTrainersUndeclaredSiteOfAMillionPatientsIsNotProjected() throws IOException {
+    Settings settings =
+        loadSettings("[records]\npatient_id = 'id'\nlabel = 'y'\ncategorical = ['ward']\n");
+    Calibration calibration = selectCalibration(settings);
+    double[] sum = new double[Release.getLength(DIMENSION)];
+    try (EncodedRecords records = encodeRecords(settings, 20_000, /* positiveInterval= */ 4)) {
+      var trainer = new PatientTrainer(records, settings.records());
+      Checkpoint initial = settings.createBuiltInModel();
+      int[] aggregate =
+          Arrays.stream(trainer.computeSum(initial.weights()).rotateValues(calibration))
+              .mapToInt(value -> (int) (SITE_COUNT * value / calibration.getUnit()))
+              .toArray();
+      Checkpoint next =
+          ServerStep.createUnweighted(settings, calibration, aggregate, SITE_COUNT, 5)
+              .apply(initial.optimizerState());
+      trainer.computeSum(next.weights()).addTo(sum);
+    }
+    double squaredNorm = SumBounds.sumSquares(sum, 0, sum.length);
+
+    assertThat(squaredNorm).isPositive();
+    assertThat(new SumBounds(calibration, 0, 50, squaredNorm).isProjected()).isFalse();
+  }
+
   @Test
   void eachSegmentIsRestoredAsInTheWholeTotal() throws IOException {
     int[] aggregate = new Random(1).ints(2 * Segment.LENGTH + 4096, -1000, 1000).toArray();

@@ -1,6 +1,7 @@
 package org.nareva.site;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -91,6 +92,14 @@ public final class SiteFixture implements AutoCloseable {
 
   void publishView(long round, Phase phase) {
     region.publishView(federation.createView(round, phase), federation.model);
+  }
+
+  /** Ends {@code round}, and returns once the running site has deleted its payload. */
+  void endRound(long round) throws InterruptedException {
+    publishView(round, Phase.PHASE_ENDED);
+    while (Files.exists(getPayloadPath(round))) {
+      Thread.sleep(10);
+    }
   }
 
   void completeRound(long round) throws InterruptedException {

@@ -236,7 +236,8 @@ class SiteRecoveryTest {
     site.stopSite();
   }
 
-  private void assertOneReleaseDelivered() throws IOException {
+  private void assertOneReleaseDelivered() throws IOException, InterruptedException {
+    site.endRound(1);
     site.stopSite();
     List<LedgerEntry> entries = site.readLedger();
     assertThat(entries).hasSize(1);
@@ -244,7 +245,7 @@ class SiteRecoveryTest {
     assertThat(entry.signedHeader()).isEqualTo(region.reservations.get(1L));
     assertThat(entry.receipt().getPayload()).isEqualTo(entry.getHeader().getPayload());
     assertThat(region.uploadedByteCount).isEqualTo(entry.getHeader().getPayload().getSize());
-
+    assertThat(site.getPayloadPath(1)).doesNotExist();
     assertLastTotalIsCostTimes(1);
   }
 

@@ -287,14 +287,11 @@ class SiteRoundTest {
   }
 
   @Test
-  void keepsNoPayloadOnceTheNationalTierHasTheSummary() throws Exception {
+  void keepsNoPayloadAfterItsRoundEnds() throws Exception {
     site.completeRound(1);
-    site.publishView(1, Phase.PHASE_ENDED);
-
-    while (Files.exists(site.getPayloadPath(1))) {
-      Thread.sleep(10);
-    }
+    site.endRound(1);
     site.stopSite();
+
     assertThat(site.dataDirectory.resolve("outbox")).isEmptyDirectory();
   }
 
