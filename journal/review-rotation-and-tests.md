@@ -8,6 +8,9 @@ No violation was found in steps 5 and 6 of the [patient unit's proof](../docs/de
 Each build draws a new seed, and each segment has its own counter range for noise, dither and mask. Under the hospital unit `Clipping` checks the whole rounded update in integers, whatever the trainer returns.
 An own trainer's update is in an unlinked file, which is closed with its release. Its blocks are freed, not overwritten.
 
+**The removed one-use guard.** `ReleaseSecrets` exists only within one `writePayload`, which requests each segment's noise once. Two updates share secrets only if both the entropy and the digest are equal.
+The digest's key is drawn after training, so that takes a memory snapshot and a collision of probability under `(2 / 2^20)^5`. The build reads the update again and compares only each segment's norm, without the quotients. So it relies on the result not changing after the digest.
+
 **One defect, of accuracy.** A site's value limit was rounded down. Among 1,399 classes of 50,000 with 2,160 rounds, a class of 50 had the limit 0, so the site paid and contributed nothing; a class of 150 lost 2.9%.
 The limit is now rounded up, from the unit that the range already reserved for each site. `RotatedSumTest.smallClassAmongLargeOnesKeepsItsWeight` failed before.
 
