@@ -48,3 +48,8 @@ and each of the 8 removed rules still gives its counterexample, so the guard is 
 ## Limits without a test
 
 A request for a far later round and 5 stolen holders' keys are outside the fault model, and the threat model states the first. A read-only `first-start` is an operator's step in the manual. None got an expected failure.
+
+## A cut link delays bytes
+
+`OldDiskTest.rolledBackReplicaElectsNobodyWhileOnlyOtherCopyIsDown` failed in 2 of 24 runs under load. Both times the new leader had the saved entry: the test's link held the append while it was cut,
+and delivered it on healing, so a majority with the watermark's entry rightly restarted. The test now discards the held bytes, with the same assertions, and passed 24 of 24.

@@ -41,6 +41,8 @@ class OldDiskTest {
       holder.stop();
       witness.rollBackDisk();
       witness.start();
+      // A delayed append would give the third replica a copy, and so allow a restart.
+      cluster.getOthers(third).forEach(node -> node.links.get(third.id).discardHeldBytes());
       third.setIsolated(false);
 
       TestCluster.assertRemainsTrue(

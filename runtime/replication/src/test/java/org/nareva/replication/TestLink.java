@@ -21,6 +21,7 @@ final class TestLink implements AutoCloseable {
   private boolean cut;
   private long bytesUntilCut = Long.MAX_VALUE;
   private long forwardedByteCount;
+  private int discardCount;
 
   TestLink(Supplier<Optional<InetSocketAddress>> targetAddress) throws IOException {
     this.targetAddress = targetAddress;
@@ -34,6 +35,11 @@ final class TestLink implements AutoCloseable {
   synchronized void setCut(boolean cut) {
     this.cut = cut;
     notifyAll();
+  }
+
+  /** Closes the connections whose bytes are held, which healing would otherwise deliver late. */
+  synchronized void discardHeldBytes() {
+    discardCount++;
   }
 
   /** Cuts the link once {@code byteCount} more bytes have passed, in both directions together. */
@@ -89,7 +95,8 @@ final class TestLink implements AutoCloseable {
     }
   }
 
-  private synchronized void awaitHealed(int byteCount) throws InterruptedException {
+  private synchronized void awaitHealed(int byteCount) throws IOException, InterruptedException {
+    int startCount = discardCount;
     forwardedByteCount += byteCount;
     bytesUntilCut -= byteCount;
     if (bytesUntilCut < 0) {
@@ -98,6 +105,9 @@ final class TestLink implements AutoCloseable {
     }
     while (cut) {
       wait();
+    }
+    if (discardCount != startCount) {
+      throw new IOException("the held bytes were discarded");
     }
   }
 
