@@ -1,53 +1,62 @@
 # Status
 
-Format 5 (0.5.0) is in progress. The heap corruption is removed, the layout is in place, and each of the bug groups 1 to 6 has its new mechanism.
-No work on speed, on the loss of a region or on large models has begun. All testers and authors were models.
-
-The full CI passed in 12.5 minutes on a fresh clone. On that commit, `demo`, `tenth.json` and the history scenarios `mixed` (150 s, 12 faults) and `restores` (100 s, 13 faults, one roster published) passed too.
+Format 5 (0.5.0) is in progress. The mechanisms for the bug groups 1 to 6 are built and tested independently. So are standbys, the data path by segments, deltas, and the patient unit's rotation.
+The main job's speed is the largest gap. Tasks, neural models and installation have not begun. All testers and authors were models.
 
 ## Figures that miss their targets
 
+Most are single runs, and those without "idle" are from a machine under heavy load. Each linked entry has the method.
+
 | Figure | Target | Measured |
 | --- | --- | --- |
-| Main sources of `aggregator` | Under 20,100 lines; aim 16,000 | 20,681. The witness quorums and probation are deleted, but grants, watermarks and certificates added more. |
-| `tenth.json`, a round | 8 s | 8.5 s for the first, then 7.5 to 7.6 s, in one run on a quiet machine. 0.4.3 took 32 s. |
-| Payment after three key holders are cut off | Under 2 s | Up to 4 s, from reading the code |
+| `main.json` on one machine | A third of 0.4.3's round, half of its CPU | See [Performance](../docs/performance.md) |
+| [`overload.json`](overload.md), idle | 30 s | About 120, 65 and 60 s, with every site and no collapse |
+| `tenth.json` | 8 s | 8.8, 8.4 and 7.7 s |
+| [Regional CPU](regional-cost.md) for a contribution | 90 ms | 101, 89 and 108 ms; before, 150, 136 and 165 |
+| [Site CPU](site-segments.md) for a contribution, idle | 120 ms | 185 to 200 ms; before, 220 to 250 |
+| [110M values](site-segments.md), the round, idle | 8 s | 6.6 to 7.2 s in one run, and 7.5 to 13.0 s in a machine's first |
+| The same, from the seal to a reader | 2.5 s | 3.5 to 7.3 s |
+| `transformer-local.json`, idle | 25 s | Met only narrowly, in one run: 24.9, 19.0 and 17.2 s |
+| [Bytes a value](rotation-and-size-classes.md), patient unit, 1,400 sites | 2.75 | 3.125 for 20 rounds without `max_patients`; 2.25 to 2.75 with it. Computed, not run. |
+| Heap | 1 GiB at any dimension | Met for a supplied model. The built-in models' trainers and steps still hold arrays. |
+| [A third of all sites return after a crash](testing-standbys.md) | 20% longer | 5.1 s against 2.0 to 4.3, with 130 of 140 sites |
+| An upload after its region's power loss | 2 MiB sent again | Not built: it would cost 16% of a round with fsyncs of 2 ms. `known/18-power-loss` is broken. |
+| [Hospital unit](../docs/reference/risk-calibration.md), 48 sites | `vitals` AUC 0.72; slope 0.8 to 1.25 | 0.62; about half of the runs with a rare outcome miss the slope, labelled `unreliable`. Both hold from 100 sites. |
+| Hospital unit, a rare outcome at 200 sites | Mean risk within 15% | 0.81 to 0.86 of the rate |
 | Wasted releases in a row | 2 | More, for a cause that one trial upload does not reproduce |
-| Patient unit, a nearly separable table | Slope 0.8 to 1.25 | 1.50 |
-| Patient unit, Diabetes 130 | No worse than 0.4.3; aim within 0.002 of pooled | Mean AUC 0.6752, against 0.6756 and 0.678. The slope improved from 1.19 to 1.08. |
-| Hospital unit, a rare outcome | Slope 0.8 to 1.25 | 0.82 to 1.73; 3 of 5 runs miss |
-| Hospital unit, `vitals` | AUC 0.72 | 0.61 |
-| Import of 400,000 records | 5 s | 5.0 to 7.6 s at a load of over 100 |
-| A patient in a PyTorch trainer | 0.3 ms before | About 40 ms, for its fork. The PyTorch example was not rerun. |
+| Main sources of `aggregator` | Under 20,100 lines | 23,626, with the standbys |
+| Import of 400,000 records | 5 s | IMPORT_TIME |
+| A patient in a PyTorch trainer | 0.3 ms before | About 40 ms, for its fork |
 
 ## Do next
 
-1. Run all of `testing/regression/cases.txt`, and the history scenarios at their full length, above all `doubt`, `cap`, `quorum` and `outages`. The rosters, the spend at the key holders and the import
-   were merged last. The cases under `records/`, `clients/` and `site/` are not adapted to the import. Scenarios that expect a doubt after the loss of both tiers need adapting, since sites now recover the exact total.
-2. Have a new tester try the rosters, the spend at the key holders and the hospital unit's slope search on the real programs. Only the checkpoint, grants and restarts [have had one](review-checkpoint-and-grants.md) under faults.
-   A tester tried the import's files and read step 1 of the proof, but not its rounding bounds. Three of its findings are fixed and four are known issues; the messages for LZ4, Brotli and a damaged gzip trailer name no cause.
-3. Make the replaced fault tests as strict as their predecessors, with an independent check:
-   - Both history checkers allow a payment 30 s after its cause, where the promise is 2 s. The benchmark's checker has no planted bug for the rosters' rules.
-   - `RestoreSchedule` runs 20 schedules instead of 200. The health step `RECOVERY` lost its test. `known/21` accepts any failure of `waive`.
-   - `ForeignDiskTest` requires a reported loss, and no longer a refusal. `EarlySpecTest` awaits a dead region for a receipt, not a header.
-   - `RosterActivationTest` has fewer scenarios than the three classes that it replaced. No deleted class was compared with its successor by somebody else.
-   - Two tests of the witness quorum in `NationalPolicyTest` and `EarlySpecTest`, and `KeyHolderProcessTest`, were deleted with their mechanisms. `MonitoringTest` now sends a certified roster.
-   - `SnapshotWatcherTest` is smaller than the file monitor's tests, and `PatientRowsTest` no longer generates line breaks in cells.
-   - `MajorityRestartTest` now reconnects the lagging replica only to its peer. It had briefly reached the leader too, so the entry could be replicated, and the test hung.
-4. Give each known issue whose test is "None" an expected failure, where one is possible. The same for three limits of the checkpoint: a request for a far later round, a read-only `first-start`, and 5 stolen keys of an old roster.
-5. Shrink `aggregator`. Split `Settings`, `LocalReplica` and `GroupState`, remove `config`'s dependency on `model`, and move the ledger's and the roster's old formats into `migration`. The regression cases have several copies of one harness.
-6. A leader with a slow uplink stays the leader. It needs a trial of bandwidth; timing a ping would pass only the unit test.
-7. The dashboard's misleading states are untouched.
+1. The main job. It is bound by CPU, mostly the regions'. Profile `main.json` and `overload.json` again. Untried: a grant that the region pushes, a renewal without a commit, TLS framing (22 ms a contribution),
+   the compilers (18 ms at each end), and a branch-free `QuantizedCopy.decodeChunk` (8 ms).
+2. The first cluster run, for `main.json`, `main-degraded.json`, `transformer.json` and a real power loss. [National ingress by ranges](national-ingress.md) is designed, but not built.
+3. Not built: a group that grows or shrinks through a roster; a transfer of leadership for a slow uplink; shares that bypass the national leader.
+4. From the seal to a reader at 110M values, the summary, the save and the read take 1 to 1.5 s each. Three serial SHA-256 passes remain.
+5. Standbys: the disk check omits adopted regions; a standby waits 7.3 s for dropouts that it has never heard; `RoundManifest` has no global check for duplicates; `--standbys` and `doctor`'s warning have no test.
+6. Hand over Python's patient sums as float64, which removes the last known wrong answer outside the limits of the design. The id `1.000` is read as `1`, without a test.
+7. Shrink `aggregator`. Split `Settings`, `LocalReplica` and `GroupState`. The regression cases have several copies of one harness.
+8. Netty reported one leaked frame buffer from `FrameSizeHandler.appendRecord` in the federation tests. Nobody has looked for the cause.
+9. Nearly every run of the whole suite under load has shown one different race, in a test or in the product. Run it several times before a release, and fix each by its cause.
+
+## Checked
+
+Every case of `testing/regression/cases.txt` held but `known/18-power-loss`. Most ran on `af6766a8`, and 14 on `930ed58b`, so they predate the rotation and the hospital unit's new step. `site/1` and `records/1 --built-in` read the aggregate by index,
+and must now invert the rotation. Five cases were adapted, and `restore/2` now expects a new epoch; nobody else has checked those edits.
+
+[The fault tests](review-fault-tests.md), [the standbys](testing-standbys.md), [the data path](review-data-path.md) and [the rotation's proof](review-rotation-and-tests.md) each had an independent tester.
+Unchecked by others: the link's discard in `OldDiskTest`, the new futility rules and the arrival time of a grant in the checkers, the simulation's oracle for standbys, and `verification/standby.cpp`.
 
 ## Not run
 
-- No cluster of machines, no `main.json`, and no comparison with 0.4.3's speed.
-- The test suite on 2 cores, and `bin/stress` after the redesigns.
-- The start of 1,400 sites, each of which now asks 5 key holders for its spend.
-- The refusal of a ledger on a real network file system, and the Python reader against a certificate that Java made.
-- Several new tests were not seen to fail without their fixes.
+- No cluster of machines, `all-hospitals.json`, 6,100 sites in `bench`, or a whole round of 1,000,000,000 values, which needs about 70 GB of disk.
+- Throughput at four times the capacity. The outage cases with a rolled-back disk on the final code.
+- The suite on 2 cores, and `bin/stress`, whose options changed.
+- An own trainer under the patient unit at 110M values, and an upgrade fixture with a supplied model in CI.
+- Many new tests were not seen to fail without their fixes, and few gains were measured change by change.
 
 ## Process
 
-Five of eight helpers began over an hour late, so four redesigns were merged in the last hour of development, and their tests competed for one machine.
-Merge one mechanism at a time, and run the whole suite after each: the first complete run had 14 failures, two of them real bugs between the mechanisms.
+One machine of 32 cores limited eight helpers: a run of the whole suite stalled them all for 15 minutes. Pinning each to 8 cores raised the load average while most cores were idle.
