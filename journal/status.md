@@ -43,8 +43,8 @@ Most are single runs, and those without "idle" are from a machine under heavy lo
 
 ## Checked
 
-Every case of `testing/regression/cases.txt` held but `known/18-power-loss`. Most ran on `af6766a8`, and 14 on `930ed58b`, so they predate the rotation and the hospital unit's new step. `site/1` and `records/1 --built-in` read the aggregate by index,
-and must now invert the rotation. Five cases were adapted, and `restore/2` now expects a new epoch; nobody else has checked those edits.
+Every case of `testing/regression/cases.txt` held but `known/18-power-loss`. Most ran on `af6766a8`, and 14 on `930ed58b`, so they predate the rotation and the hospital unit's new step. `site/1`, `site/4`, `records/1`, `records/2` and `records/8`
+were adapted and held again on the final code, and `restore/2` now expects a new epoch; nobody else has checked those edits.
 
 [The fault tests](review-fault-tests.md), [the standbys](testing-standbys.md), [the data path](review-data-path.md) and [the rotation's proof](review-rotation-and-tests.md) each had an independent tester.
 Unchecked by others: the link's discard in `OldDiskTest`, the new futility rules and the arrival time of a grant in the checkers, the simulation's oracle for standbys, and `verification/standby.cpp`.

@@ -6,6 +6,7 @@ import sys
 
 import numpy
 from harness import Federation
+from rotation import restore_total
 from safetensors.numpy import save_file
 
 DIMENSION = 400
@@ -87,7 +88,7 @@ def start_federation(federation):
 def measure_totals(federation):
     """Returns the totals of version 1 and their noise deviation, both over the sensitivity B."""
     version = federation.get_version(1)
-    aggregate = federation.get_aggregate(1)
+    aggregate = restore_total(federation.get_aggregate(1))
     root_length = math.ceil(math.sqrt(len(aggregate)))
     grid = 128 * root_length
     sensitivity = grid + math.ceil(grid / 1024) + root_length

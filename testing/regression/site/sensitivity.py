@@ -3,6 +3,7 @@
 import math
 
 from harness import Federation, compute_feature_index
+from rotation import restore_total
 
 DIMENSION = 60000
 SITE_COUNT = 8
@@ -48,7 +49,7 @@ sites = [{sites}]
 def measure_category(federation, category):
     """Returns the total at the coordinate of `category` and its noise deviation, both over the sensitivity B."""
     privacy = federation.get_version(1)["privacy"]
-    aggregate = federation.get_aggregate(1)
+    aggregate = restore_total(federation.get_aggregate(1))
     root_length = math.ceil(math.sqrt(len(aggregate)))
     grid = 128 * root_length
     sensitivity = grid + math.ceil(grid / 1024) + root_length
