@@ -9,9 +9,9 @@ Most are single runs, and those without "idle" are from a machine under heavy lo
 
 | Figure | Target | Measured |
 | --- | --- | --- |
-| `main.json` on one machine | A third of 0.4.3's round, half of its CPU | See [Performance](../docs/performance.md) |
+| `main.json` on one machine | A third of 0.4.3's round, half of its CPU | No gain is established: [worst rounds](../docs/performance.md) of 54.8, 65.0 and 65.5 s, against 73.9, 58.4 and 74.1; 2,382 to 2,691 CPU seconds, against 2,388 to 3,293 |
 | [`overload.json`](overload.md), idle | 30 s | About 120, 65 and 60 s, with every site and no collapse |
-| `tenth.json` | 8 s | 8.8, 8.4 and 7.7 s |
+| `tenth.json`, idle | 8 s | 7.7 s with `period_s` 0, and 8.10 s with 60 |
 | [Regional CPU](regional-cost.md) for a contribution | 90 ms | 101, 89 and 108 ms; before, 150, 136 and 165 |
 | [Site CPU](site-segments.md) for a contribution, idle | 120 ms | 185 to 200 ms; before, 220 to 250 |
 | [110M values](site-segments.md), the round, idle | 8 s | 6.6 to 7.2 s in one run, and 7.5 to 13.0 s in a machine's first |
@@ -25,12 +25,12 @@ Most are single runs, and those without "idle" are from a machine under heavy lo
 | Hospital unit, a rare outcome at 200 sites | Mean risk within 15% | 0.81 to 0.86 of the rate |
 | Wasted releases in a row | 2 | More, for a cause that one trial upload does not reproduce |
 | Main sources of `aggregator` | Under 20,100 lines | 23,626, with the standbys |
-| Import of 400,000 records | 5 s | IMPORT_TIME |
+| Import of 400,000 records | 5 s | 5.0 to 7.6 s; not timed on an idle machine |
 | A patient in a PyTorch trainer | 0.3 ms before | About 40 ms, for its fork |
 
 ## Do next
 
-1. The main job. It is bound by CPU, mostly the regions'. Profile `main.json` and `overload.json` again. Untried: a grant that the region pushes, a renewal without a commit, TLS framing (22 ms a contribution),
+1. The main job. Its three compared runs, at `9fdd8c85`, reported `ungranted_release`. The site's check and the checker were both corrected afterwards, and the comparison was not repeated. It is bound by CPU, mostly the regions'. Profile `main.json` and `overload.json` again. Untried: a grant that the region pushes, a renewal without a commit, TLS framing (22 ms a contribution),
    the compilers (18 ms at each end), and a branch-free `QuantizedCopy.decodeChunk` (8 ms).
 2. The first cluster run, for `main.json`, `main-degraded.json`, `transformer.json` and a real power loss. [National ingress by ranges](national-ingress.md) is designed, but not built.
 3. Not built: a group that grows or shrinks through a roster; a transfer of leadership for a slow uplink; shares that bypass the national leader.
@@ -40,6 +40,7 @@ Most are single runs, and those without "idle" are from a machine under heavy lo
 7. Shrink `aggregator`. Split `Settings`, `LocalReplica` and `GroupState`. The regression cases have several copies of one harness.
 8. Netty reported one leaked frame buffer from `FrameSizeHandler.appendRecord` in the federation tests. Nobody has looked for the cause.
 9. Nearly every run of the whole suite under load has shown one different race, in a test or in the product. Run it several times before a release, and fix each by its cause.
+   One is still open: `SpendRecoveryTest.intactLedgerAssumesNothingWhenSiteMovesAfterNationalRestore` failed once, probably because its pause followed the next round's key request, which a recovery counts as a round.
 
 ## Checked
 
@@ -47,7 +48,7 @@ Every case of `testing/regression/cases.txt` held but `known/18-power-loss`. Mos
 were adapted and held again on the final code, and `restore/2` now expects a new epoch; nobody else has checked those edits.
 
 [The fault tests](review-fault-tests.md), [the standbys](testing-standbys.md), [the data path](review-data-path.md) and [the rotation's proof](review-rotation-and-tests.md) each had an independent tester.
-Unchecked by others: the link's discard in `OldDiskTest`, the new futility rules and the arrival time of a grant in the checkers, the simulation's oracle for standbys, and `verification/standby.cpp`.
+Unchecked by others: the link's discard in `OldDiskTest`, the bound on an assumed spend in `SpendRecoveryTest`, `CommandBatcherTest`, the new futility rules and the arrival time of a grant in the checkers, the simulation's oracle for standbys, and `verification/standby.cpp`.
 
 ## Not run
 

@@ -60,7 +60,7 @@ class SpendRecoveryTest {
 
   @TempDir Path directory;
   private InProcessFederation federation;
-  private int emptyRoundCount;
+  private boolean hasEmptyDoubtedRound;
   private Path rosterFile;
 
   /** The sites of region 0. */
@@ -404,6 +404,8 @@ class SpendRecoveryTest {
   private void resolveDoubts(List<String> ids, String option) throws Exception {
     for (String id : ids) {
       waitUntil(() -> readLedger(id).getOpenDoubt() != null);
+      long lastRound = readLedger(id).getOpenDoubt().lastRound();
+      hasEmptyDoubtedRound |= !federation.releases.containsKey(lastRound);
       assertThat(runSuccessfully("ledger", getNode(id))).contains("is in doubt", option);
       assertThat(runSuccessfully("ledger", getNode(id), option)).doesNotContain("is in doubt");
     }
@@ -456,24 +458,17 @@ class SpendRecoveryTest {
     federation.control(ControlRequest.newBuilder().setSetPaused(true));
     try (var client =
         new GroupClient(federation.directory.loadOperator(), Roster.NATIONAL_GROUP, List.of())) {
-      long endedRound =
-          waitUntil(
-                  () ->
-                      client.getStatuses(TIMEOUT).values().stream()
-                          .flatMap(Optional::stream)
-                          .filter(status -> status.getView().getPhase() == Phase.PHASE_ENDED)
-                          .findAny(),
-                  Optional::isPresent)
-              .orElseThrow()
-              .getView()
-              .getRound();
-      emptyRoundCount += federation.releases.containsKey(endedRound) ? 0 : 1;
+      waitUntil(
+          () ->
+              client.getStatuses(TIMEOUT).values().stream()
+                  .flatMap(Optional::stream)
+                  .anyMatch(status -> status.getView().getPhase() == Phase.PHASE_ENDED));
     }
   }
 
-  /** An assumed spend also covers each round that a pause ended before any release. */
+  /** A pause can follow the next round's key request, and a doubt then covers that round too. */
   private void assertAssumedSpend(String id) throws IOException {
-    assertSpend(id, countReleases(id) + emptyRoundCount);
+    assertSpend(id, countReleases(id) + (hasEmptyDoubtedRound ? 1 : 0));
   }
 
   private void assertExactSpend(String id) throws IOException {
