@@ -158,3 +158,20 @@ Next, in order:
 2. A data path that avoids the leader. None of the candidates has been built.
 3. Draw the noise and the mask before the spec, so that sites that share cores do not queue.
 4. Summaries that are not replicated one by one: last seal to last summary is 0.5 to 1.2 s.
+
+## The main job on one machine, against 0.4.3
+
+`9fdd8c85` and `50c8c4a3` ran the first 2 rounds of `main.json` alternately on an idle 32-core machine. [performance.md](../docs/performance.md#on-one-machine) has the totals, whose ranges overlap.
+
+| Over 6 rounds | 0.4.3 | `9fdd8c85` |
+| --- | --- | --- |
+| The median release | 7.6 to 17.2 s | 10.8 to 24.0 s |
+| The last receipt | 42.1 to 66.7 s | 48.6 to 60.2 s |
+| From then to the last seal | 6.3 to 26.9 s | 3.3 to 8.7 s |
+| National and key holders' CPU for a run | 165 to 196 s | 263 to 275 s |
+
+The national close shortened the tail, and the rest became no faster. A contribution still costs about 1 s of CPU, several times its cost in one warm region. An earlier profile of this workload had its largest items in the event loops and in compilation,
+beside the parity that has since been fixed. These runs have no profile, and the disk's share is unknown.
+
+All three new runs failed the checker with `ungranted_release` in round 1, with grants that were 2.1 to 7.5 s old in the evidence that was read. The site checks its grant before it hands the payment to its ledger,
+so a stall in between is not noticed. The ledger should check the expiry where it takes the payment's time. That is not built.
