@@ -173,5 +173,5 @@ Next, in order:
 The national close shortened the tail, and the rest became no faster. A contribution still costs about 1 s of CPU, several times its cost in one warm region. An earlier profile of this workload had its largest items in the event loops and in compilation,
 beside the parity that has since been fixed. These runs have no profile, and the disk's share is unknown.
 
-All three new runs failed the checker with `ungranted_release` in round 1, with grants that were 2.1 to 7.5 s old in the evidence that was read. The site checks its grant before it hands the payment to its ledger,
-so a stall in between is not noticed. The ledger should check the expiry where it takes the payment's time. That is not built.
+All three new runs failed the checker with `ungranted_release` in round 1, with grants that were 2.1 to 7.5 s old in the evidence that was read. The site checked its grant before it handed the payment to its ledger,
+so a stall in between was not noticed. `c397c8a2` has since added a check directly before the commit. This workload has not been run with it.
