@@ -1,5 +1,6 @@
 package org.nareva.cli;
 
+import org.nareva.cli.task.TaskCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -57,7 +58,8 @@ import picocli.CommandLine.ParameterException;
       KeyHolderCommand.class,
       StatusCommand.class,
       RecordsCommand.class,
-      ModelCommand.class,
+      TaskCommand.class,
+ModelCommand.class,
       PrivacyCommand.class,
       LedgerCommand.class,
       BackupCommand.class,

@@ -4,10 +4,12 @@ import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A site's lifetime privacy budget. {@code plannedRounds} releases that each cost at most the
- * allowance always fit the cap. Both are in units of 1e-12 rho.
+ * A site's lifetime privacy budget, and one task's part of it. {@code plannedRounds} releases that
+ * each cost at most the allowance always fit the task's cap. All are in units of 1e-12 rho.
+ *
+ * @param share the fraction of the cap, in rho, that the task may spend
  */
-public record Budget(double epsilon, double delta, long plannedRounds) {
+public record Budget(double epsilon, double delta, long plannedRounds, double share) {
   /** Keeps the cap, and the sum of a cap and a cost, within a long. */
   private static final double MAX_EPSILON = 1e6;
 
@@ -21,11 +23,28 @@ public record Budget(double epsilon, double delta, long plannedRounds) {
     if (epsilon > MAX_EPSILON) {
       throw new IllegalArgumentException("epsilon must be at most 1e6, got " + epsilon);
     }
-    if (computeCap(epsilon, delta) < plannedRounds) {
+    if (!(share > 0 && share <= 1)) {
+      throw new IllegalArgumentException("share must be above 0 and at most 1, got " + share);
+    }
+    if (applyShare(computeCap(epsilon, delta), share) < plannedRounds) {
       throw new IllegalArgumentException(
           "epsilon %s and delta %s leave under 1e-12 rho for each of %d plannedRounds"
               .formatted(epsilon, delta, plannedRounds));
     }
+  }
+
+  /** Creates a budget whose task may spend the whole cap. */
+  public Budget(double epsilon, double delta, long plannedRounds) {
+    this(epsilon, delta, plannedRounds, 1);
+  }
+
+  /** Returns the most that the site may spend on the task. */
+  public long getTaskCap() {
+    return applyShare(getCap(), share);
+  }
+
+  private static long applyShare(long cap, double share) {
+    return share == 1 ? cap : BigDecimal.valueOf(share).multiply(BigDecimal.valueOf(cap)).longValue();
   }
 
   /** Returns the most that the site may spend in total. */
@@ -35,7 +54,7 @@ public record Budget(double epsilon, double delta, long plannedRounds) {
 
   /** Returns the most that one release may cost; at least 1. */
   public long getAllowance() {
-    return getCap() / plannedRounds;
+    return getTaskCap() / plannedRounds;
   }
 
   private static long computeCap(double epsilon, double delta) {

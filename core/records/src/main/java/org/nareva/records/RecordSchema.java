@@ -1,5 +1,6 @@
 package org.nareva.records;
 
+import java.util.Collection;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -191,6 +192,15 @@ public record RecordSchema(
 
   public List<String> listFeatureColumns() {
     return Stream.of(categorical, numeric, codeLists).flatMap(List::stream).toList();
+  }
+
+  /** Returns the label, a feature or a subgroup's column that is not among {@code columns}. */
+  public Optional<String> findColumnOutside(List<String> columns) {
+    Set<String> names = normalizeNames(columns);
+    return Stream.of(List.of(label), listFeatureColumns(), listSubgroups().keySet())
+        .flatMap(Collection::stream)
+        .filter(column -> !names.contains(CellText.normalizeColumnName(column)))
+        .findFirst();
   }
 
   /** Returns the index of each numeric column's weight in a model of {@code dimension}. */

@@ -1,5 +1,6 @@
 package org.nareva.config;
 
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.ModelDescription;
 import org.nareva.model.ModelFile;
@@ -34,13 +35,42 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
    */
   static FederationTerms read(TomlTable root, int siteCount, @Nullable Settings previous) {
     Privacy privacy = root.readTable("privacy", table -> readPrivacy(table, siteCount, previous));
+    Schedule schedule = root.readTable("schedule", FederationTerms::readSchedule);
+    return read(root, root.get("name").asString(), siteCount, privacy, schedule, previous);
+  }
+
+  /** Reads a task's file, which has only the keys that tasks do not share. */
+  static FederationTerms readTask(TomlTable root, Roster roster) {
+    Settings shared = roster.getSettings();
+    Budget budget =
+        root.readTable(
+            "privacy",
+            table ->
+                new Budget(
+                    shared.budget().epsilon(),
+                    shared.budget().delta(),
+                    table.get("planned_rounds").asLong(),
+                    table.get("share").asDouble()));
+    Duration period =
+        root.readTable("schedule", table -> table.get("period", TomlValue::asDuration, shared.schedule().period()));
+    return read(
+        root,
+        roster.getFederation(),
+        roster.getSites().size(),
+        new Privacy(budget, shared.minSites(), shared.floorFraction(), shared.unit()),
+        new Schedule(period, shared.schedule().deadline(), shared.schedule().grace(), null, null, 0, false),
+        /* previous= */ null);
+  }
+
+  private static FederationTerms read(
+      TomlTable root, String name, int siteCount, Privacy privacy, Schedule schedule, @Nullable Settings previous) {
     Optimizer builtInOptimizer =
         privacy.unit() == PrivacyUnit.PATIENT ? Optimizer.NEWTON : Optimizer.CALIBRATED;
     Optimizer defaultOptimizer =
         root.find("trainer").isPresent() ? Optimizer.AVERAGING : builtInOptimizer;
     Optimizer optimizer = previous == null ? defaultOptimizer : previous.optimizer();
     Model model = root.readTable("model", table -> readModel(table, siteCount, privacy, optimizer));
-    String name = root.get("name").asString();
+    
     TensorInfo initial =
         previous == null && model.initial() != null ? model.initial().tensors() : null;
     try {
@@ -49,7 +79,7 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
       if (records != null && model.optimizer() == Optimizer.NEWTON) {
         records = addDefaultEvaluation(records, previous);
       }
-      Settings settings = readSettings(root, privacy, model, records);
+      Settings settings = readSettings(root, privacy, model, records, schedule);
       if (initial != null) {
         settings.requirePublishable(initial);
       }
@@ -101,7 +131,7 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
   }
 
   private static Settings readSettings(
-      TomlTable root, Privacy privacy, Model model, @Nullable RecordSchema records) {
+      TomlTable root, Privacy privacy, Model model, @Nullable RecordSchema records, Schedule schedule) {
     return new Settings(
         model.dimension(),
         privacy.budget(),
@@ -111,8 +141,7 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
         model.serverRate(),
         model.optimizer(),
         root.get("training", value -> value.bind(TrainingSettings.class), TrainingSettings.DEFAULT),
-        records,
-        root.readTable("schedule", FederationTerms::readSchedule),
+        records, schedule,
         model.initial() == null ? null : model.initial().sha256(),
         privacy.unit(),
         /* wideSums= */ false);
@@ -172,7 +201,8 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
         new Budget(
             table.get("epsilon", TomlValue::asDouble, defaults.epsilon()),
             table.get("delta", TomlValue::asDouble, defaults.delta()),
-            table.get("planned_rounds", TomlValue::asLong, defaults.plannedRounds())),
+            table.get("planned_rounds", TomlValue::asLong, defaults.plannedRounds()),
+table.get("share", TomlValue::asDouble, 1.0)),
         table.get("min_sites", TomlValue::asInt, Math.ceilDiv(siteCount, 2)),
         table.get("floor_fraction", TomlValue::asDouble, Settings.DEFAULT_FLOOR_FRACTION),
         PrivacyUnit.readFrom(table));

@@ -21,7 +21,7 @@ import org.nareva.protocol.v1.Signed;
  * @param maxPatientCount a site's size class under the patient unit, or 0 if it declares none
  * @param apiAddress present for aggregators and key holders
  * @param raftAddress present for aggregators
- * @param formerSigningKeys the keys that a site had in earlier rosters
+ * @param formerSigningKeys the keys that a site had in earlier rosters, or an operator since its last revocation
  */
 public record Member(
     String id,
@@ -72,7 +72,7 @@ public record Member(
     return Signatures.verify(signingKey, domain, signed);
   }
 
-  /** Like {@link #verify}, but also accepts a key that an earlier roster listed for this site. */
+  /** Like {@link #verify}, but also accepts a key that an earlier roster listed for this member. */
   public boolean verifyWithAnyKey(String domain, Signed signed) {
     return verify(domain, signed)
         || formerSigningKeys.stream().anyMatch(key -> Signatures.verify(key, domain, signed));

@@ -1,5 +1,6 @@
 package org.nareva.config;
 
+import org.nareva.protocol.v1.Signed;
 import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +22,7 @@ public final class NodeConfig {
 
   private final Path file;
   private final NodeDirectory directory;
-  private final PeerObservations peers = new PeerObservations();
+  private final PeerObservations peers;
   private final @Nullable Address apiListenAddress;
   private final @Nullable Address raftListenAddress;
   private final @Nullable HttpConfig http;
@@ -34,6 +35,11 @@ public final class NodeConfig {
   private final Path initialModelFile;
 
   private final RosterStore rosters;
+
+  /** This configuration for the first task. */
+  private final NodeConfig base;
+
+  private final Signed taskDefinition;
 
   /**
    * A roster and the keys that this node uses under it.
@@ -52,7 +58,10 @@ public final class NodeConfig {
   }
 
   private NodeConfig(Path file, TomlTable table) {
-    this.file = file.toAbsolutePath().normalize();
+    base = this;
+    taskDefinition = Signed.getDefaultInstance();
+    peers = new PeerObservations();
+this.file = file.toAbsolutePath().normalize();
     directory = new NodeDirectory(this.file, table);
     RosterState state = directory.loadRosters();
     Roster roster = state.active().roster();
@@ -81,6 +90,52 @@ public final class NodeConfig {
             || trainer != null,
         "records.csv is set, but the federation has no [records] table for the built-in trainer;"
             + " add the federation's [trainer] table to this file");
+  }
+
+  private NodeConfig(NodeConfig base, Signed taskDefinition, @Nullable TaskRule rule) {
+    this.base = base;
+    this.taskDefinition = taskDefinition;
+    policy = rule == null ? base.policy : base.getPolicy().applyRule(rule);
+    records = rule == null || rule.csv() == null ? base.records : new RecordsConfig.Csv(rule.csv());
+    trainer = rule == null ? null : rule.trainer();
+    file = base.file;
+    directory = base.directory;
+    peers = base.peers;
+    apiListenAddress = base.apiListenAddress;
+    raftListenAddress = base.raftListenAddress;
+    http = base.http;
+    httpsCredentials = base.httpsCredentials;
+    dial = base.dial;
+    validation = base.validation;
+    initialModelFile = base.initialModelFile;
+    rosters = base.rosters;
+  }
+
+  /**
+   * Returns this configuration with a task's settings, and with the limits, records and trainer of the
+   * site's {@code rule}.
+   */
+  public NodeConfig selectTask(Task task, @Nullable TaskRule rule) {
+    return new NodeConfig(base, task.signed(), rule);
+  }
+
+  /** As {@link #selectTask(Task, TaskRule)}, under the policy that this node started with, if any. */
+  public NodeConfig selectTask(Task task) {
+    return selectTask(task, base.policy == null ? null : base.policy.findTaskRule(task.getId()).orElse(null));
+  }
+
+  public NodeConfig selectFirstTask() {
+    return base;
+  }
+
+  /** Returns the directory of a site's models, snapshots and trainer logs for the selected task. */
+  public Path getTaskDirectory() {
+    return getRoster().findTask().map(task -> getTasksDirectory().resolve(task.getId())).orElse(getDataDirectory());
+  }
+
+  /** Returns the parent of the directories of all tasks but the first. */
+  public Path getTasksDirectory() {
+    return getDataDirectory().resolve("tasks");
   }
 
   /**
@@ -127,7 +182,7 @@ public final class NodeConfig {
 
   /** Returns the active roster. Call it for each decision, and do not keep the result. */
   public Roster getRoster() {
-    return getMembership().roster();
+    return getMembership().roster().selectTask(taskDefinition);
   }
 
   public RosterStore getRosters() {
@@ -224,13 +279,14 @@ public final class NodeConfig {
   }
 
   /**
-   * Reads the supplied version 0, if the federation has one.
+   * Reads the supplied version 0, if the first task is selected and has one.
    *
    * @throws ConfigException if the file beside the roster is not the one that the roster names
    */
   public Optional<InitialModel> readInitialModel() {
     return Optional.ofNullable(getRoster().getSettings().initialModelSha256())
-        .map(sha256 -> InitialModel.readVerified(initialModelFile, sha256));
+        .filter(_ -> getRoster().findTask().isEmpty())
+.map(sha256 -> InitialModel.readVerified(initialModelFile, sha256));
   }
 
   /** Returns where the initial model is, if this node has it. */

@@ -1,5 +1,8 @@
 package org.nareva.config;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import com.google.protobuf.ByteString;
@@ -44,7 +47,8 @@ public final class Roster {
   /** Every header repeats the name. */
   private static final int MAX_NAME_SIZE = 128;
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int MAX_TASK_VIEW_COUNT = 256;
+private static final int FORMAT_VERSION = 2;
   private static final String DOMAIN = "nareva.roster.v1";
 
   private final Signed signed;
@@ -68,8 +72,8 @@ public final class Roster {
   private final Set<ByteString> revokedCertificateHashes;
 
   private final List<Member> members;
-  private final Map<String, Member> membersById = new HashMap<>();
-  private final Map<ByteString, Member> membersByCertificate = new HashMap<>();
+  private final Map<String, Member> membersById;
+  private final Map<ByteString, Member> membersByCertificate;
 
   /** Saves a hash for each call and frame. Holds only the certificates of members. */
   private final Map<X509Certificate, Member> certificateOwnerCache = new ConcurrentHashMap<>();
@@ -83,6 +87,13 @@ public final class Roster {
   private final List<Member> keyHolders;
   private final double totalWeight;
   private final SizeClasses sizeClasses;
+
+  /** This roster with the first task's settings. */
+  private final Roster base;
+
+  private final @Nullable Task task;
+  private final boolean isTaskAuthorized;
+  private final Cache<Signed, Roster> taskViews;
 
   private Roster(
       Signed signed, RosterDocument document, RootKeyChain rootKeys, List<Revocation> enforced) {
@@ -104,7 +115,9 @@ public final class Roster {
     rootKeyOrigin = KeyOrigin.parseField(document.getRootKeyOrigin());
     settings = Mappers.JSON.readValue(document.getSettingsJson(), Settings.class);
     members = document.getMembersList().stream().map(Member::fromMessage).toList();
-    Set<ByteString> signingKeys = new HashSet<>();
+    membersById = new HashMap<>();
+membersByCertificate = new HashMap<>();
+Set<ByteString> signingKeys = new HashSet<>();
     for (Member member : members) {
       ConfigException.require(
           membersById.put(member.id(), member) == null
@@ -123,7 +136,90 @@ public final class Roster {
     hostIdsByRegion = Standbys.indexHosts(regionIds, declaredStandbys);
     sizeClasses = SizeClasses.create(sites.stream().mapToInt(Member::maxPatientCount).toArray());
     totalWeight = sites.stream().map(Member::weight).reduce(0.0, Double::sum);
+    base = this;
+    task = null;
+    isTaskAuthorized = true;
+    taskViews = CacheBuilder.newBuilder().maximumSize(MAX_TASK_VIEW_COUNT).build();
     validate();
+  }
+
+  private Roster(Roster base, Task task) {
+    this.base = base;
+    this.task = task;
+    isTaskAuthorized = task.isAuthorizedBy(base);
+    settings = task.mergeSettings(base.settings);
+    taskViews = base.taskViews;
+    signed = base.signed;
+    hash = base.hash;
+    federation = base.federation;
+    version = base.version;
+    highestEarlierCap = base.highestEarlierCap;
+    highestEarlierAllowance = base.highestEarlierAllowance;
+    siteOrganizations = base.siteOrganizations;
+    removedSiteIds = base.removedSiteIds;
+    ancestorHashes = base.ancestorHashes;
+    rootKeyOrigin = base.rootKeyOrigin;
+    rootKeys = base.rootKeys;
+    excerpt = base.excerpt;
+    isEmergency = base.isEmergency;
+    revocations = base.revocations;
+    revokedCertificateHashes = base.revokedCertificateHashes;
+    members = base.members;
+    membersById = base.membersById;
+    membersByCertificate = base.membersByCertificate;
+    sitesByRegion = base.sitesByRegion;
+    replicasByGroup = base.replicasByGroup;
+    regionIds = base.regionIds;
+    declaredStandbys = base.declaredStandbys;
+    hostIdsByRegion = base.hostIdsByRegion;
+    sites = base.sites;
+    keyHolders = base.keyHolders;
+    totalWeight = base.totalWeight;
+    sizeClasses = base.sizeClasses;
+  }
+
+  /**
+   * Returns this roster with the settings of a task. An empty {@code definition} selects the first.
+   *
+   * @throws ConfigException if {@code definition} is malformed
+   */
+  public Roster selectTask(Signed definition) {
+    return definition.getBody().isEmpty()
+        ? base
+        : taskViews.asMap().computeIfAbsent(definition, _ -> new Roster(base, Task.parse(definition)));
+  }
+
+  /** Returns the selected task, unless that is the first. */
+  public Optional<Task> findTask() {
+    return Optional.ofNullable(task);
+  }
+
+  public String getTaskId() {
+    return task == null ? Task.FIRST_ID : task.getId();
+  }
+
+  public TaskKind getTaskKind() {
+    return task == null ? TaskKind.TRAINING : task.getKind();
+  }
+
+  /** Returns whether the root, or an operator of this roster, has signed the selected task. */
+  public boolean isTaskAuthorized() {
+    return isTaskAuthorized;
+  }
+
+  /** Throws {@link ConfigException} unless the selected task may be added under this roster. */
+  public void requireValidTask() {
+    ConfigException.require(isTaskAuthorized, "no operator of roster %d has signed the task", version);
+    int limit = base.settings.getMaxTaskDimension(settings);
+    ConfigException.require(
+        settings.dimension() <= limit,
+        "the task's dimension is %d, but the nodes' heaps allow %d",
+        settings.dimension(),
+        limit);
+    ConfigException.require(
+        settings.budget().getTaskCap() <= base.settings.budget().getCap(),
+        "the task's share exceeds the roster's cap");
+    settings.requireCalibration(sizeClasses);
   }
 
   private void validate() {
@@ -340,12 +436,12 @@ public final class Roster {
 
   /** Returns the highest cap of this roster and its predecessors, in units of 1e-12 rho. */
   public long getHighestCap() {
-    return Math.max(highestEarlierCap, settings.budget().getCap());
+    return Math.max(highestEarlierCap, base.settings.budget().getCap());
   }
 
   /** Returns the most that a release can have cost under this roster or its predecessors. */
   public long getHighestAllowance() {
-    return Math.max(highestEarlierAllowance, settings.budget().getAllowance());
+    return Math.max(highestEarlierAllowance, base.settings.budget().getAllowance());
   }
 
   Map<String, String> getSiteOrganizations() {

@@ -212,8 +212,8 @@ public final class RosterDraft {
             .setWeight(current.weight())
             .setMaxPatients(current.maxPatientCount())
             .clearFormerSigningKeys();
-    if (current.role() == Role.SITE) {
-      message
+    // An operator's former keys verify its tasks, which a revocation ends.
+if (current.role() == Role.SITE || (current.role() == Role.OPERATOR && !next.isRevoked())) { message
           .addAllFormerSigningKeys(current.formerSigningKeys())
           .addFormerSigningKeys(current.signingKey());
     }

@@ -48,6 +48,11 @@ public record Settings(
   /** The built-in optimizers hold arrays, and the patient unit's proof bounds its rounding. */
   private static final int MAX_BUILT_IN_OR_PATIENT_DIMENSION = 400_000_000;
 
+  /** The heap of every node suffices for these, whatever the first task is. */
+  private static final int MAX_FILE_TASK_DIMENSION = 1 << 23;
+
+  private static final int MAX_HEAP_TASK_DIMENSION = 1 << 19;
+
   public static final Budget DEFAULT_BUDGET = new Budget(3, 1e-6, 2160);
   public static final double DEFAULT_FLOOR_FRACTION = 2.0 / 3;
   public static final double DEFAULT_CLIP_NORM = 0.3;
@@ -175,6 +180,23 @@ public record Settings(
 
   public HospitalOptimizer createHospitalOptimizer() {
     return new HospitalOptimizer(dimension, serverRate, clipNorm, budget.plannedRounds(), records);
+  }
+
+  /** Returns the largest dimension of any task, if these are the settings of the first. */
+  public int getMaxTaskDimension() {
+    return Math.max(dimension, MAX_FILE_TASK_DIMENSION);
+  }
+
+  /** Returns the limit for {@code task}. Nodes size their heaps for the first task when they start. */
+  int getMaxTaskDimension(Settings task) {
+    if (task.hasOwnModel()) {
+      return getMaxTaskDimension();
+    }
+    return hasOwnModel() ? MAX_HEAP_TASK_DIMENSION : Math.max(dimension, MAX_HEAP_TASK_DIMENSION);
+  }
+
+  private boolean hasOwnModel() {
+    return initialModelSha256 != null && optimizer != Optimizer.NEWTON && records == null;
   }
 
   /** Returns the number of rounds that the budget and max_rounds allow. */

@@ -1,5 +1,7 @@
 package org.nareva.config;
 
+import java.util.Comparator;
+import java.util.List;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -16,18 +18,19 @@ import org.nareva.privacy.Calibration;
  *     derive it from the start-up trial
  * @param unit the weakest unit that the site accepts
  * @param trustsTrainerClipping whether an own trainer may clip each patient in place of the site
+ * @param taskRules the tasks after the first that the site joins
  */
 public record SitePolicy(
-    Budget budget,
-    int minSites,
-    @Nullable Duration trainingDuration,
-    PrivacyUnit unit,
-    boolean trustsTrainerClipping) {
+    Budget budget, int minSites, @Nullable Duration trainingDuration, PrivacyUnit unit, boolean trustsTrainerClipping, List<TaskRule> taskRules) {
   public SitePolicy {
     ConfigException.require(minSites >= 0, "min_sites must be 0 or more, not %d", minSites);
     ConfigException.require(
         trainingDuration == null || trainingDuration.isPositive(),
         "training_duration must be positive");
+  }
+
+  public SitePolicy(Budget budget, int minSites, @Nullable Duration trainingDuration, PrivacyUnit unit, boolean trustsTrainerClipping) {
+    this(budget, minSites, trainingDuration, unit, trustsTrainerClipping, List.of());
   }
 
   public SitePolicy(Budget budget, int minSites) {
@@ -40,6 +43,19 @@ public record SitePolicy(
         settings.budget(), settings.minSites(), null, settings.unit(), trustsTrainerClipping);
   }
 
+  /** Returns the rule that names {@code taskId}, or else the one with its longest prefix. */
+  public Optional<TaskRule> findTaskRule(String taskId) {
+    return taskRules.stream()
+        .filter(rule -> rule.scoreMatch(taskId) >= 0)
+        .max(Comparator.comparingInt(rule -> rule.scoreMatch(taskId)));
+  }
+
+  /** Returns the limits of a task under {@code rule}, which may spend its share in one release. */
+  SitePolicy applyRule(TaskRule rule) {
+    return new SitePolicy(
+        new Budget(budget.epsilon(), budget.delta(), 1, rule.share()), minSites, trainingDuration, unit, trustsTrainerClipping);
+  }
+
   /** The hospital unit's guarantee implies the patient unit's, so every policy accepts it. */
   public boolean acceptsUnit(PrivacyUnit rosterUnit) {
     return rosterUnit == PrivacyUnit.HOSPITAL || rosterUnit == unit;
@@ -48,7 +64,8 @@ public record SitePolicy(
   /** Returns whether every release under {@code other} also keeps this policy. */
   public boolean permitsPolicy(SitePolicy other) {
     return budget.getCap() >= other.budget.getCap()
-        && budget.getAllowance() >= other.budget.getAllowance()
+        && budget.getTaskCap() >= other.budget.getTaskCap()
+&& budget.getAllowance() >= other.budget.getAllowance()
         && minSites <= other.minSites
         && acceptsUnit(other.unit)
         && (trustsTrainerClipping || !other.trustsTrainerClipping)
@@ -84,11 +101,11 @@ public record SitePolicy(
                 new Budget(
                     table.get("epsilon").asDouble(),
                     table.get("delta").asDouble(),
-                    table.get("planned_rounds").asLong()),
+                    table.get("planned_rounds").asLong(), table.get("share", TomlValue::asDouble, 1.0)),
                 table.get("min_sites").asInt(),
                 table.find("training_duration").map(TomlValue::asDuration).orElse(null),
                 PrivacyUnit.readFrom(table),
-                table.get("trust_trainer_clipping", TomlValue::asBoolean, false)));
+                table.get("trust_trainer_clipping", TomlValue::asBoolean, false), table.readTable("tasks", TaskRule::readRules)));
   }
 
   String toToml() {
@@ -105,6 +122,9 @@ public record SitePolicy(
                 minSites,
                 "unit",
                 unit.toString()));
+    if (budget.share() < 1) {
+      values.put("share", budget.share());
+    }
     if (trustsTrainerClipping) {
       values.put("trust_trainer_clipping", true);
     }

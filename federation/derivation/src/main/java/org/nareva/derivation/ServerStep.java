@@ -1,5 +1,8 @@
 package org.nareva.derivation;
 
+import org.nareva.privacy.Budget;
+import org.nareva.documents.SiteHeader;
+import org.nareva.config.TaskKind;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -40,7 +43,8 @@ public final class ServerStep {
   private static final double FAILURE_DEVIATIONS = 3;
   private static final double MIN_TRAINED_FRACTION = 1e-6;
 
-  private final Settings settings;
+  private final TaskKind kind;
+private final Settings settings;
   private final IntSource aggregate;
   private final double rosterWeight;
   private final Turnout listedTurnout;
@@ -48,15 +52,15 @@ public final class ServerStep {
   private final Calibration calibration;
   private final int siteCount;
 
-  private ServerStep(
-      Settings settings,
+  private ServerStep(TaskKind kind, Settings settings,
       int mechanism,
       double rosterWeight,
       Calibration calibration,
       IntSource aggregate,
       int siteCount,
       Turnout listedTurnout) {
-    this.settings = settings;
+    this.kind = kind;
+this.settings = settings;
     this.mechanism = mechanism;
     this.rosterWeight = rosterWeight;
     this.calibration = calibration;
@@ -76,9 +80,7 @@ public final class ServerStep {
             .mapToDouble(header -> roster.findMember(header.getSiteId()).orElseThrow().weight())
             .sorted()
             .reduce(0, Double::sum);
-    Settings settings = roster.getSettings();
-    return new ServerStep(
-        settings,
+    Settings settings = spec.getRoster().getSettings(); return new ServerStep(spec.getRoster().getTaskKind(), settings,
         spec.getMessage().getMechanism(),
         roster.getTotalWeight(),
         spec.getCalibration(),
@@ -115,9 +117,7 @@ public final class ServerStep {
       double listedWeight,
       double rosterWeight,
       long remainingRounds) {
-    return new ServerStep(
-        settings,
-        RoundSpec.selectMechanism(settings),
+    return new ServerStep(TaskKind.TRAINING, settings, RoundSpec.selectMechanism(settings),
         rosterWeight,
         calibration,
         IntSource.wrap(aggregate),
@@ -209,6 +209,12 @@ public final class ServerStep {
 
   /** As {@link #apply(Path)}. Overwrites the values of {@code previousState}. */
   public Checkpoint apply(FloatTensors previousState) throws IOException {
+    return switch (kind) {
+      case TRAINING -> applyTraining(previousState);
+    };
+  }
+
+  private Checkpoint applyTraining(FloatTensors previousState) throws IOException {
     RotatedTotal.ScaledValues total =
         calibration.sumRange() == SumRange.ROTATED
             ? new RotatedTotal(aggregate).restoreAll()
@@ -302,12 +308,16 @@ public final class ServerStep {
       Settings settings, RoundSpec spec, List<Header> headers, int floor) {
     long totalSpent =
         headers.stream().mapToLong(Header::getTotalSpent).sorted().limit(floor).max().orElseThrow();
-    long affordableRounds = (settings.budget().getCap() - totalSpent) / spec.getCost();
+    long taskSpent =
+        headers.stream().mapToLong(SiteHeader::getTaskSpent).sorted().limit(floor).max().orElseThrow();
+    Budget budget = settings.budget();
+    long affordableRounds =
+        Math.min(budget.getCap() - totalSpent, budget.getTaskCap() - taskSpent) / spec.getCost();
     long maxRounds = settings.schedule().maxRounds();
     return Math.max(
         0,
         maxRounds == 0
             ? affordableRounds
-            : Math.min(affordableRounds, maxRounds - spec.getRound()));
+            : Math.min(affordableRounds, maxRounds - spec.getTaskRound()));
   }
 }

@@ -69,6 +69,7 @@ public final class OperatorApprovals {
         .setRepublishedVersion(version.getRepublishedVersion())
         .setApprovedVersion(version.getApprovedVersion())
         .setWeights(version.getWeights())
+.setTaskId(version.getTask().getId())
         .build();
   }
 }

@@ -1,5 +1,7 @@
 package org.nareva.documents;
 
+import org.nareva.protocol.v1.RoundTask;
+import org.nareva.config.Task;
 import static org.nareva.documents.Documents.require;
 
 import com.google.protobuf.ByteString;
@@ -36,7 +38,7 @@ import org.nareva.protocol.v1.Version;
 /**
  * The verified terms of one round. Immutable and thread-safe.
  *
- * <p>An aggregator chooses only the round, the model, the check-in count and which holders take
+ * <p>An aggregator chooses only the round, a task that an operator has signed, the model, the check-in count and which holders take
  * part. Everything else is derived from the signed roster. A false check-in count changes the
  * floor, but sigma follows the floor, so the cost of a release stays within the allowance.
  */
@@ -62,12 +64,13 @@ public final class RoundSpec {
   /** Has no failure coordinate and no modulus switching. */
   private static final int FORMAT_1_MECHANISM = 0;
 
-  static final int MAX_SIZE = (Roster.KEY_HOLDER_COUNT + 1) * Documents.MAX_SIGNED_SIZE;
+  static final int MAX_SIZE = (Roster.KEY_HOLDER_COUNT + 1) * Documents.MAX_SIGNED_SIZE + Task.MAX_SIZE;
 
   /** An upper bound on the tag and length prefix of a protobuf field. */
   static final int FIELD_OVERHEAD = 6;
 
-  private final ByteString bytes;
+  private final Roster roster;
+private final ByteString bytes;
   private final ByteString hash;
   private final Spec message;
   private final Calibration calibration;
@@ -80,7 +83,8 @@ public final class RoundSpec {
   private record Terms(Spec message, Calibration calibration, List<HolderKey> holderKeys) {}
 
   private RoundSpec(ByteString bytes, Terms terms, Roster roster) {
-    this.bytes = bytes;
+    this.roster = roster;
+this.bytes = bytes;
     this.hash = Hashes.compute(bytes);
     this.message = terms.message();
     this.calibration = terms.calibration();
@@ -99,11 +103,20 @@ public final class RoundSpec {
   /** Returns a serialized spec for training from {@code base}, under the roster's privacy unit. */
   public static ByteString create(
       Roster roster, long round, Version base, int checkedIn, List<Signed> roundKeys) {
+    return create(roster, round, RoundTask.getDefaultInstance(), base, checkedIn, roundKeys);
+  }
+
+  /** Returns a serialized spec for a round of {@code task}. */
+  public static ByteString create(
+      Roster roster, long round, RoundTask task, Version base, int checkedIn, List<Signed> roundKeys) {
     Query query = roster.getSettings().unit().getQuery();
     ByteString modelHash = Versions.getTrainingModel(base).getHash();
     int mechanism = selectMechanism(roster.getSettings());
-    return deriveTerms(roster, mechanism, query, round, modelHash, checkedIn, roundKeys)
+    return deriveTerms(roster.selectTask(task.getDefinition()), mechanism, query, round, modelHash, checkedIn, roundKeys)
         .message()
+        .toBuilder()
+        .setTaskRound(task.getTaskRound())
+        .build()
         .toByteString();
   }
 
@@ -161,16 +174,16 @@ public final class RoundSpec {
         Reason.INVALID_SPEC,
         "the spec has the unknown query %d",
         actual.getQueryValue());
-    Terms terms =
-        deriveTerms(
-            roster,
+    Roster selected = TaskDefinitions.verify(actual.getTask(), roster);
+    requireTaskRound(actual, selected);
+    Terms terms = deriveTerms(selected,
             actual.getMechanism(),
             Query.valueOf(actual.getQuery().name()),
             actual.getRound(),
             actual.getModelHash(),
             actual.getCheckedIn(),
             actual.getRoundKeysList());
-    Spec expected = terms.message();
+    Spec expected = terms.message().toBuilder().setTaskRound(actual.getTaskRound()).build();
     requireField("dimension", actual.getDimension(), expected.getDimension());
     requireField("floor", actual.getFloor(), expected.getFloor());
     requireField("sigma", actual.getSigma(), expected.getSigma());
@@ -181,7 +194,24 @@ public final class RoundSpec {
         actual.equals(expected),
         Reason.INVALID_SPEC,
         "the spec has a wrong federation, roster_version or key order, or an unknown field");
-    return new RoundSpec(spec, terms, roster);
+    return new RoundSpec(spec, new Terms(expected, terms.calibration(), terms.holderKeys()), selected);
+  }
+
+  private static void requireTaskRound(Spec spec, Roster selected) {
+    long taskRound = spec.getTaskRound();
+    require(
+        selected
+            .findTask()
+            .map(
+                task ->
+                    spec.getRound() >= task.definition().getFirstRound()
+                        && taskRound >= 1
+                        && taskRound <= selected.getSettings().budget().plannedRounds())
+            .orElse(taskRound == 0 || (taskRound > 0 && taskRound < spec.getRound())),
+        Reason.INVALID_SPEC,
+        "round %d cannot have task_round %d",
+        spec.getRound(),
+        taskRound);
   }
 
   private static void requireField(String name, int actual, int expected) {
@@ -252,9 +282,9 @@ public final class RoundSpec {
           key.getHolderId());
       keys.put(index, new HolderKey(holders.get(index), index + 1, key.getPublicKey()));
     }
-    Spec message =
-        Spec.newBuilder()
-            .setFederation(roster.getFederation())
+    Spec.Builder builder = Spec.newBuilder();
+    roster.findTask().map(Task::signed).ifPresent(builder::setTask);
+    Spec message = builder.setFederation(roster.getFederation())
             .setRosterVersion(roster.getVersion())
             .setRosterHash(roster.getHash())
             .setMechanism(mechanism)
@@ -315,6 +345,16 @@ public final class RoundSpec {
           Reason.INVALID_SPEC,
           "no calibration for checked_in " + checkedIn + ": " + e.getMessage());
     }
+  }
+
+  /** Returns the roster with the settings of this round's task. */
+  public Roster getRoster() {
+    return roster;
+  }
+
+  /** Returns this round's position among those of its task, from 1. */
+  public long getTaskRound() {
+    return message.getTaskRound() == 0 ? getRound() : message.getTaskRound();
   }
 
   public ByteString getBytes() {

@@ -37,6 +37,11 @@ public final class SiteHeader {
     return Documents.parseBody(Header.parser(), signed, "header");
   }
 
+  /** Returns what the site has spent on the task of {@code header}, including its cost. */
+  public static long getTaskSpent(Header header) {
+    return header.getTaskSpent() == 0 ? header.getTotalSpent() : header.getTaskSpent();
+  }
+
   /** Like {@link #parse}, for each of {@code documents} in order. */
   public static List<Header> parseAll(List<Signed> documents) {
     return documents.stream().map(SiteHeader::parse).toList();
@@ -227,6 +232,15 @@ public final class SiteHeader {
         header.getSiteId(),
         header.getCost(),
         spec.getCost());
+    Roster roster = spec.getRoster();
+    long taskSpent = getTaskSpent(header);
+    requireField(
+        header.getTaskId().equals(roster.getTaskId())
+            && taskSpent >= header.getCost()
+            && taskSpent <= header.getTotalSpent()
+            && (roster.findTask().isEmpty() || taskSpent <= roster.getSettings().budget().getTaskCap()),
+        header,
+        "task_id is not the spec's, or task_spent is outside the task's share");
     long payloadSize = header.getPayload().getSize();
     requireField(
         header.getPayload().getHash().size() == Hashes.LENGTH

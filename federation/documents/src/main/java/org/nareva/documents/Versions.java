@@ -1,5 +1,8 @@
 package org.nareva.documents;
 
+import java.util.List;
+import java.util.OptionalLong;
+import org.nareva.protocol.v1.VersionOrBuilder;
 import com.google.protobuf.ByteString;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -34,9 +37,48 @@ public final class Versions {
     return version;
   }
 
-  /** Returns whether {@code restored} lists each version after its republished one as lost. */
-  public static boolean skipsOnlyLostVersions(Version restored) {
-    return LongStream.range(restored.getRepublishedVersion() + 1, restored.getNumber())
+  /** Returns the number that the task of {@code version} gives it. */
+  public static long getTaskVersion(VersionOrBuilder version) {
+    return version.hasTask() ? version.getTask().getVersion() : version.getNumber();
+  }
+
+  /**
+   * Returns whether {@code version} can answer a request within a task for {@code number}, for {@link
+   * #LATEST_APPROVAL}, or without a number for the latest.
+   */
+  public static boolean isTaskVersion(Version version, String taskId, OptionalLong number) {
+    return version.getTask().getId().equals(taskId)
+        && (number.isEmpty()
+            || (number.getAsLong() == LATEST_APPROVAL ? version.getApprovedVersion() > 0 : getTaskVersion(version) == number.getAsLong()));
+  }
+
+  /** Returns the number of the previous record of the same task, or -1. */
+  public static int getParentNumber(VersionOrBuilder version) {
+    return (int) (version.hasTask() ? version.getTask().getParentNumber() : version.getNumber() - 1);
+  }
+
+  /** Returns the task's own number of the version that {@code version} approves, or 0. */
+  public static long getApprovedTaskVersion(Version version) {
+    return version.hasTask() ? version.getTask().getApprovedVersion() : version.getApprovedVersion();
+  }
+
+  public static long getRepublishedTaskVersion(Version version) {
+    return version.hasTask() ? version.getTask().getRepublishedVersion() : version.getRepublishedVersion();
+  }
+
+  /**
+   * Returns the records between {@code restored} and the one that it republishes.
+   *
+   * @param taskNumbers the ascending numbers of the earlier records of its task
+   */
+  public static List<Integer> listSkippedNumbers(Version restored, List<Integer> taskNumbers) {
+    return taskNumbers.stream().dropWhile(number -> number <= restored.getRepublishedVersion()).toList();
+  }
+
+  /** Returns whether {@code restored} lists each of {@link #listSkippedNumbers} as lost. */
+  public static boolean skipsOnlyLostVersions(Version restored, List<Integer> taskNumbers) {
+    return listSkippedNumbers(restored, taskNumbers).stream()
+        .map(Integer::longValue)
         .allMatch(Set.copyOf(restored.getLostVersionsList())::contains);
   }
 

@@ -74,7 +74,8 @@ public final class AuditState {
 
   private final List<VersionEntry> versions;
   private final SortedMap<String, SiteEntry> sites;
-  private final List<Restore> restores;
+  private final AuditedTasks tasks;
+private final List<Restore> restores;
   private final NavigableSet<Long> lostVersions;
 
   /** The newest roster whose national keys any audit has counted. */
@@ -83,8 +84,7 @@ public final class AuditState {
   /** The file of that roster. Empty if a release before 0.4.0 wrote the state. */
   private ByteString signingRoster;
 
-  AuditState(
-      List<VersionEntry> versions,
+  AuditState(List<VersionEntry> versions, Map<String, List<Integer>> numbersByTask,
       Map<String, SiteEntry> sites,
       List<Restore> restores,
       Collection<Long> lostVersions,
@@ -95,11 +95,12 @@ public final class AuditState {
     this.lostVersions = new TreeSet<>(lostVersions);
     this.signingRosterVersion = signingRosterVersion;
     this.versions = new ArrayList<>(versions);
+tasks = new AuditedTasks(versions.size(), numbersByTask);
     this.sites = new TreeMap<>(sites);
   }
 
   static AuditState createEmpty() {
-    return new AuditState(List.of(), Map.of(), List.of(), List.of(), 0, ByteString.EMPTY);
+    return new AuditState(List.of(), Map.of(), Map.of(), List.of(), List.of(), 0, ByteString.EMPTY);
   }
 
   /** Returns the verified versions. An entry's index is its version number. */
@@ -110,6 +111,10 @@ public final class AuditState {
   /** Returns every site that a verified version lists, by id. */
   public SortedMap<String, SiteEntry> getSites() {
     return Collections.unmodifiableSortedMap(sites);
+  }
+
+  public AuditedTasks getTasks() {
+    return tasks;
   }
 
   public List<Restore> getRestores() {
@@ -158,6 +163,7 @@ public final class AuditState {
     long round = number == 0 ? 0 : versions.getLast().round();
     long rosterVersion = number == 0 ? 0 : versions.getLast().rosterVersion();
     Version record = next.record();
+tasks.verifyPosition(record);
     if (next.kind() == Kind.TRAINED) {
       verifyRoundOrder(next, round);
       verifySpend(next.headers(), cap);
@@ -190,7 +196,8 @@ public final class AuditState {
             next.kind() == Kind.REPUBLISHED
                 ? verifyCopy(record.getRepublishedVersion(), weightsHash, stateHash)
                 : null));
-    for (Header header : next.headers()) {
+    tasks.addRecord(record.getTask().getId());
+for (Header header : next.headers()) {
       SiteEntry previous = sites.get(header.getSiteId());
       BitSet listedVersions = previous == null ? new BitSet() : previous.versions();
       listedVersions.set(number);

@@ -1,5 +1,15 @@
 package org.nareva.audit;
 
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.config.Task;
+import org.nareva.protocol.v1.Version;
+import org.nareva.documents.Versions;
 import static org.nareva.audit.ViolationException.require;
 
 import com.google.protobuf.ByteString;
@@ -33,6 +43,9 @@ public final class Auditor {
   private static final int MAX_WINDOW_SIZE = 8;
   private static final int VERSIONS_PER_CHECKPOINT = 32;
 
+  /** The models of this many tasks wait for their next versions. Others are downloaded again. */
+  private static final int MAX_RETAINED_MODEL_COUNT = 4;
+
   /**
    * The inputs of an audit.
    *
@@ -63,7 +76,7 @@ public final class Auditor {
     Roster roster = options.roster();
     history =
         new PublishedHistory(
-            reader, options.temporaryDirectory(), roster.getSettings().dimension());
+            reader, options.temporaryDirectory(), roster.getSettings().getMaxTaskDimension());
     rosters = new TrustedRosters(roster, history);
     stateFile =
         new StateFile(
@@ -101,14 +114,11 @@ public final class Auditor {
         Rule.HISTORY,
         "it is served as the latest, but %d versions were verified earlier",
         firstNumber);
-    DownloadedVersion previous = null;
+    PublishedVersion previous = null;
     if (firstNumber > 0) {
-      PublishedVersion lastVerified = history.getVersion(firstNumber - 1);
-      requireVerified(state, lastVerified);
-      verifyStoredSpend(lastVerified);
-      if (lastNumber >= firstNumber) {
-        previous = history.downloadOptimizerState(lastVerified);
-      }
+      previous = history.getVersion(firstNumber - 1);
+      requireVerified(state, previous);
+      verifyStoredSpend(previous);
     }
     try {
       verifyRange(state, previous, lastNumber);
@@ -129,7 +139,7 @@ public final class Auditor {
   private void verifyReturnedVersions(long endNumber, PublishedVersion latest)
       throws IOException, InterruptedException {
     for (long number : state.getLostVersions().headSet(endNumber, false)) {
-      if (history.hasReturned(number, state.getLostVersions().contains(number - 1))) {
+      if (history.hasReturned(number, state.getLostVersions())) {
         repeatAudit(latest);
         return;
       }
@@ -173,7 +183,7 @@ public final class Auditor {
 
   /** Appends the versions up to {@code lastNumber} to {@code target}. */
   private void verifyRange(
-      AuditState target, @Nullable DownloadedVersion lastVerified, long lastNumber)
+      AuditState target, @Nullable PublishedVersion lastVerified, long lastNumber)
       throws IOException, InterruptedException {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
@@ -187,40 +197,88 @@ public final class Auditor {
   private void verifyRange(
       ExecutorService executor,
       AuditState target,
-      @Nullable DownloadedVersion lastVerified,
+      @Nullable PublishedVersion lastVerified,
       long lastNumber)
       throws IOException, InterruptedException {
     int firstNumber = target.getVersions().size();
     var spendCap = new SpendCap(options.roster(), rosters);
     int windowSize = computeWindowSize();
     Queue<Future<VerifiedVersion>> window = new ArrayDeque<>();
-    Future<DownloadedVersion> previous =
-        lastVerified == null ? null : CompletableFuture.completedFuture(lastVerified);
+    Map<String, Signed> definitions = new HashMap<>();
+    SequencedMap<Long, Future<DownloadedVersion>> models = new LinkedHashMap<>();
+    PublishedVersion previous = lastVerified;
     for (long number = firstNumber; number <= lastNumber; number++) {
       if (window.size() == windowSize) {
         applyResult(window.remove(), target, spendCap, firstNumber, lastNumber);
       }
-      long currentNumber = number;
-      Future<DownloadedVersion> predecessor = previous;
-      Future<DownloadedVersion> download =
-          executor.submit(() -> history.downloadVersion(currentNumber));
-      window.add(executor.submit(() -> verifyVersion(download, predecessor)));
-      previous = download;
+      PublishedVersion published;
+      Signed definition;
+      try {
+        published = history.getVersion(number);
+        definition = findDefinition(published.version(), target, definitions);
+      } catch (RuntimeException e) {
+        window.add(CompletableFuture.failedFuture(e)); // An earlier version's violation comes first.
+        break;
+      }
+      PublishedVersion predecessor = previous;
+      Future<DownloadedVersion> parent = takeParent(executor, published.version(), models);
+      Future<DownloadedVersion> download = executor.submit(() -> history.downloadVersion(published));
+      window.add(executor.submit(() -> verifyVersion(download, predecessor, parent, definition)));
+      models.put(number, download);
+      if (models.size() > MAX_RETAINED_MODEL_COUNT && models.firstEntry().getKey() < target.getVersions().size()) {
+        history.deleteFiles(models.pollFirstEntry().getKey());
+      }
+      previous = published;
     }
     while (!window.isEmpty()) {
       applyResult(window.remove(), target, spendCap, firstNumber, lastNumber);
     }
   }
 
+  /** Returns the definition of the task of {@code version}, and adds it to {@code definitions}. */
+  private Signed findDefinition(Version version, AuditState target, Map<String, Signed> definitions) throws InterruptedException {
+    String id = version.getTask().getId();
+    if (!id.equals(Task.FIRST_ID) && !definitions.containsKey(id)) {
+      List<Integer> numbers = target.getTasks().getNumbers().get(id);
+      Version initial = version;
+      if (numbers != null) {
+        PublishedVersion verified = history.getVersion(numbers.getFirst());
+        requireVerified(target, verified);
+        initial = verified.version();
+      }
+      definitions.put(id, initial.getTask().getDefinition());
+    }
+    return definitions.getOrDefault(id, Signed.getDefaultInstance());
+  }
+
+  /** Returns null for a task's version 0. {@link AuditedTasks} verifies the parent's number. */
+  private @Nullable Future<DownloadedVersion> takeParent(
+      ExecutorService executor, Version version, Map<Long, Future<DownloadedVersion>> models) {
+    long number = Versions.getParentNumber(version);
+    if (number < 0 || number >= version.getNumber()) {
+      return null;
+    }
+    return Objects.requireNonNullElseGet(
+        models.remove(number), () -> executor.submit(() -> history.downloadOptimizerState(history.getVersion(number))));
+  }
+
   private VerifiedVersion verifyVersion(
-      Future<DownloadedVersion> download, @Nullable Future<DownloadedVersion> predecessor)
+      Future<DownloadedVersion> download,
+      @Nullable PublishedVersion predecessor,
+      @Nullable Future<DownloadedVersion> parent,
+      Signed definition)
       throws IOException, InterruptedException {
     DownloadedVersion version = TaskFailures.awaitResult(download);
-    var verifier = new VersionVerifier(history, options.roster(), version);
+    var verifier = new VersionVerifier(history, options.roster(), version, definition);
     try {
-      return predecessor == null
-          ? verifier.verifyInitial()
-          : verifier.verifyNext(TaskFailures.awaitResult(predecessor), rosters);
+      if (predecessor == null) {
+        return verifier.verifyInitial();
+      }
+      if (parent == null) {
+        return verifier.verifyTaskInitial(predecessor, rosters);
+      }
+      DownloadedVersion base = TaskFailures.awaitResult(parent);
+      return verifier.verifyNext(predecessor, base, rosters).withParent(new PublishedVersion(base.version(), base.hash()));
     } finally {
       version.recomputedState().complete(Optional.empty());
     }
@@ -234,6 +292,9 @@ public final class Auditor {
       long lastNumber)
       throws IOException, InterruptedException {
     VerifiedVersion verified = TaskFailures.awaitResult(pending);
+    if (verified.parent() != null) {
+      requireVerified(target, verified.parent());
+    }
     OptionalLong capOverride = options.capOverride();
     target.appendVersion(
         verified,
@@ -247,7 +308,7 @@ public final class Auditor {
             "Verifying versions",
             target.getVersions().size() - firstNumber,
             lastNumber + 1 - firstNumber);
-    history.deleteFiles(verified.record().getNumber() - 1);
+    history.deleteFiles(Versions.getParentNumber(verified.record()));
     if (target.equals(state) && state.getVersions().size() % VERSIONS_PER_CHECKPOINT == 0) {
       stateFile.write(state);
     }

@@ -1,5 +1,6 @@
 package org.nareva.audit;
 
+import org.nareva.documents.Versions;
 import static org.nareva.audit.ViolationException.require;
 
 import com.google.common.collect.Sets;
@@ -90,7 +91,11 @@ final class PublishedHistory {
    * hashes.
    */
   DownloadedVersion downloadVersion(long number) throws IOException, InterruptedException {
-    PublishedVersion published = getVersion(number);
+    return downloadVersion(getVersion(number));
+  }
+
+  DownloadedVersion downloadVersion(PublishedVersion published) throws IOException, InterruptedException {
+    long number = published.version().getNumber();
     JsonNode description =
         runRead(number, Rule.FILE, () -> reader.getUnverifiedDescription(published));
     return downloadFiles(
@@ -102,12 +107,13 @@ final class PublishedHistory {
   }
 
   /** Returns whether the files of a version that a signed record lists as lost are served again. */
-  boolean hasReturned(long number, boolean isPredecessorLost)
+  boolean hasReturned(long number, Set<Long> knownLostNumbers)
       throws IOException, InterruptedException {
     synchronized (this) {
       lostNumbers.add(number);
     }
     DownloadedVersion published = downloadVersion(number);
+boolean isPredecessorLost = knownLostNumbers.contains((long) Versions.getParentNumber(published.version()));
     boolean isLost =
         published.isLost()
             || (isPredecessorLost && published.isPacked() && !downloadModel(published.version()));

@@ -1,5 +1,6 @@
 package org.nareva.audit;
 
+import org.nareva.config.Task;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -34,7 +35,7 @@ record StateFile(Path path, String federation, String rootPublicKey) {
       int formatVersion,
       String federation,
       String rootPublicKey,
-      List<VersionEntry> versions,
+      List<VersionEntry> versions, Map<String, List<Integer>> tasks,
       Map<String, Site> sites,
       List<Restore> restores,
       List<Long> lostVersions,
@@ -75,19 +76,20 @@ record StateFile(Path path, String federation, String rootPublicKey) {
         tree.path("restores")
             .forEach(restore -> restore.path("lost_versions").forEach(lostVersions::add));
       }
-      Content content = MAPPER.treeToValue(tree, Content.class);
+      ((ObjectNode) tree).withObjectProperty("tasks");
+Content content = MAPPER.treeToValue(tree, Content.class);
       if (!federation.equals(content.federation())
           || !rootPublicKey.equals(content.rootPublicKey())) {
         throw new IllegalArgumentException("it belongs to another federation or root key");
       }
       return new AuditState(
-          content.versions(),
+          content.versions(), content.tasks(),
           Maps.transformValues(content.sites(), Site::decodeEntry),
           content.restores(),
           content.lostVersions(),
           content.signingRosterVersion(),
           ByteString.copyFrom(Base64.getDecoder().decode(content.signingRoster())));
-    } catch (JacksonException | IllegalArgumentException e) {
+    } catch (JacksonException | IllegalArgumentException | IndexOutOfBoundsException e) {
       throw new IllegalArgumentException(
           "%s is not a state file of this audit (%s); name another file with --state to start from version 0"
               .formatted(path, e instanceof JacksonException ? "unreadable JSON" : e.getMessage()),
@@ -101,7 +103,7 @@ record StateFile(Path path, String federation, String rootPublicKey) {
             FORMAT_VERSION,
             federation,
             rootPublicKey,
-            state.getVersions(),
+            state.getVersions(), Maps.filterKeys(state.getTasks().getNumbers(), id -> !id.equals(Task.FIRST_ID)),
             Maps.transformValues(state.getSites(), Site::encodeEntry),
             state.getRestores(),
             List.copyOf(state.getLostVersions()),

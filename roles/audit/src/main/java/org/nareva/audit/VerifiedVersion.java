@@ -1,7 +1,9 @@
 package org.nareva.audit;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import org.nareva.client.ModelReader.PublishedVersion;
 import org.nareva.config.Roster;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Version;
@@ -11,16 +13,24 @@ import org.nareva.protocol.v1.Version;
  *
  * @param roster the roster of its round or its operator's signature; otherwise the auditor's own
  * @param headers empty unless {@code kind} is {@code TRAINED}
+ * @param parent the record against which the model was checked, which may have been fetched again
  */
 record VerifiedVersion(
-    Version record, ByteString hash, Kind kind, Roster roster, List<Header> headers) {
+    Version record, ByteString hash, Kind kind, Roster roster, List<Header> headers, @Nullable PublishedVersion parent) {
+  VerifiedVersion(Version record, ByteString hash, Kind kind, Roster roster, List<Header> headers) {
+    this(record, hash, kind, roster, headers, null);
+  }
+
+  VerifiedVersion withParent(PublishedVersion version) {
+    return new VerifiedVersion(record, hash, kind, roster, headers, version);
+  }
   boolean hasOperatorSignature() {
-    return (kind == Kind.SUPPLIED || kind == Kind.REPUBLISHED) && record.getFormatVersion() > 1;
+    return (kind == Kind.SUPPLIED || kind == Kind.REPUBLISHED || (kind == Kind.INITIAL && record.hasTask())) && record.getFormatVersion() > 1;
   }
 
   /** Where a version's model comes from. */
   enum Kind {
-    /** Version 0, as the signed roster specifies it. */
+    /** Version 0, as the signed roster or task specifies it. */
     INITIAL,
     /** An operator's file, with a fresh optimizer state. */
     SUPPLIED,

@@ -1,5 +1,7 @@
 package org.nareva.audit;
 
+import org.nareva.protocol.v1.Signed;
+import org.nareva.documents.TaskDefinitions;
 import static org.nareva.audit.ViolationException.require;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +15,7 @@ import org.nareva.audit.PublishedHistory.DownloadedVersion;
 import org.nareva.audit.VerifiedVersion.Kind;
 import org.nareva.audit.ViolationException.Rule;
 import org.nareva.config.Optimizer;
+import org.nareva.client.ModelReader.PublishedVersion;
 import org.nareva.config.Roster;
 import org.nareva.config.Settings;
 import org.nareva.derivation.DeltaOptimizer.ModelPaths;
@@ -60,8 +63,13 @@ final class VersionVerifier {
   private final DownloadedVersion published;
   private final Version version;
   private final long number;
+  private final long parentNumber;
+  private final Signed taskDefinition;
 
-  VersionVerifier(PublishedHistory history, Roster suppliedRoster, DownloadedVersion published) {
+  /** {@code taskDefinition} is that in the first record of the version's task. */
+  VersionVerifier(PublishedHistory history, Roster suppliedRoster, DownloadedVersion published, Signed taskDefinition) {
+    this.taskDefinition = taskDefinition;
+    parentNumber = Versions.getParentNumber(published.version());
     this.history = history;
     this.suppliedRoster = suppliedRoster;
     this.published = published;
@@ -77,6 +85,20 @@ final class VersionVerifier {
     if (published.isLost()) {
       return createResult(Kind.LOST, suppliedRoster, List.of());
     }
+    return verifyInitialModel(suppliedRoster);
+  }
+
+  /** Verifies version 0 of a task after the first. */
+  VerifiedVersion verifyTaskInitial(PublishedVersion previous, TrustedRosters rosters) throws IOException, InterruptedException {
+    verifyLink(previous.hash(), previous.version().getFormatVersion());
+    if (published.isLost()) {
+      return createResult(Kind.LOST, suppliedRoster, List.of());
+    }
+    Roster roster = rosters.getRecordedRoster(version);
+    return verifyInitialModel(runCheck(Rule.SIGNATURE, () -> TaskDefinitions.verifyAddition(version.getTask(), roster)));
+  }
+
+  private VerifiedVersion verifyInitialModel(Roster roster) throws IOException {
     verifyRecord();
     require(
         !version.hasManifest() && version.getOrigin() == Version.Origin.ORIGIN_UNSPECIFIED,
@@ -88,15 +110,18 @@ final class VersionVerifier {
             Rule.MODEL,
             () ->
                 VersionModels.matchesInitialModel(
-                    version, suppliedRoster, getFile(Artifact.WEIGHTS))),
+                    version, roster, getFile(Artifact.WEIGHTS))),
         number,
         Rule.MODEL,
         "it is not the initial model that the roster specifies");
-    return createResult(Kind.INITIAL, suppliedRoster, List.of());
+    return createResult(Kind.INITIAL, roster, List.of());
   }
 
-  /** Requires the optimizer state of {@code previous} to be downloaded, unless it is lost. */
-  VerifiedVersion verifyNext(DownloadedVersion previous, TrustedRosters rosters)
+  /**
+   * Requires the optimizer state of {@code parent}, the task's previous version, to be downloaded
+   * unless it is lost.
+   */
+  VerifiedVersion verifyNext(PublishedVersion previous, DownloadedVersion parent, TrustedRosters rosters)
       throws IOException, InterruptedException {
     verifyLink(previous.hash(), previous.version().getFormatVersion());
     if (published.isLost()) {
@@ -110,8 +135,8 @@ final class VersionVerifier {
         Rule.RECORD,
         "it needs either a manifest or a known operator origin, and not both");
     return switch (version.getOrigin()) {
-      case ORIGIN_UNSPECIFIED -> verifyRound(previous, rosters);
-      case RESTORED -> verifyRestored();
+      case ORIGIN_UNSPECIFIED -> verifyRound(parent, rosters);
+case RESTORED -> createResult(Kind.RESTORED, suppliedRoster, List.of());
       default -> verifyOperatorVersion(rosters);
     };
   }
@@ -135,30 +160,24 @@ final class VersionVerifier {
     require(
         runCheck(
             Rule.MODEL,
-            () -> VersionModels.matchesSuppliedModel(version, roster, getFile(Artifact.WEIGHTS))),
+            () -> VersionModels.matchesSuppliedModel(version, roster.selectTask(taskDefinition), getFile(Artifact.WEIGHTS))),
         number,
         Rule.MODEL,
         "the optimizer state is not the initial state of the supplied weights");
     return createResult(Kind.SUPPLIED, roster, List.of());
   }
 
-  private VerifiedVersion verifyRestored() {
-    require(
-        Versions.skipsOnlyLostVersions(version),
-        number,
-        Rule.RECORD,
-        "it continues from version %d, but does not list every later version as lost",
-        version.getRepublishedVersion());
-    return createResult(Kind.RESTORED, suppliedRoster, List.of());
-  }
+  
 
   private VerifiedVersion verifyRound(DownloadedVersion previous, TrustedRosters rosters)
       throws IOException, InterruptedException {
     ByteString bytes = ByteString.copyFrom(Files.readAllBytes(getFile(Artifact.MANIFEST)));
     Spec claimedSpec =
         runCheck(Rule.MANIFEST, () -> Spec.parseFrom(Manifest.parseFrom(bytes).getSpec()));
-    Roster roster = rosters.getRoster(number, claimedSpec.getRosterHash());
-    RoundManifest manifest = runCheck(Rule.MANIFEST, () -> RoundManifest.verify(bytes, roster));
+    require(claimedSpec.getTask().equals(taskDefinition), number, Rule.MANIFEST, "its round is of another task");
+    Roster base = rosters.getRoster(number, claimedSpec.getRosterHash());
+    RoundManifest manifest = runCheck(Rule.MANIFEST, () -> RoundManifest.verify(bytes, base));
+    Roster roster = manifest.getSpec().getRoster();
     runCheck(Rule.APPROVALS, () -> verifyApprovals(manifest));
     verifyListing(manifest);
     require(
@@ -166,7 +185,7 @@ final class VersionVerifier {
         number,
         Rule.MODEL,
         "the sites trained from a model other than the weights of version %d",
-        number - 1);
+        parentNumber);
 
     IntSource aggregate = runCheck(Rule.AGGREGATE, () -> verifyAggregate(manifest));
     ServerStep step =
@@ -179,8 +198,8 @@ final class VersionVerifier {
     boolean hasBase =
         !previous.isLost()
             && (state.isPresent()
-                || Files.exists(history.getFile(number - 1, Artifact.OPTIMIZER_STATE))
-                || !history.isRecordedAsLost(number - 1));
+                || Files.exists(history.getFile(parentNumber, Artifact.OPTIMIZER_STATE))
+                || !history.isRecordedAsLost(parentNumber));
     if (hasBase && !producesDelta(step, state)) {
       verifyStep(step, roster, state);
     } else if (hasBase && obtainBaseWeights(previous.version())) {
@@ -200,12 +219,12 @@ final class VersionVerifier {
             ? state.get()
             : runCheck(
                 Rule.MODEL,
-                () -> TensorFile.readInfo(history.getFile(number - 1, Artifact.OPTIMIZER_STATE))));
+                () -> TensorFile.readInfo(history.getFile(parentNumber, Artifact.OPTIMIZER_STATE))));
   }
 
   /** The predecessor may have been recomputed on the heap, or verified by an earlier audit. */
   private boolean obtainBaseWeights(Version previous) throws IOException, InterruptedException {
-    return Files.exists(history.getFile(number - 1, Artifact.WEIGHTS))
+    return Files.exists(history.getFile(parentNumber, Artifact.WEIGHTS))
         || history.downloadModel(previous);
   }
 
@@ -225,7 +244,7 @@ final class VersionVerifier {
               () ->
                   step.applyDelta(
                       previous,
-                      getModelPaths(number - 1),
+                      getModelPaths(parentNumber),
                       ModelDescriptions.create(roster, Privacy.NOISED),
                       next,
                       directory.resolve("delta")));
@@ -234,7 +253,7 @@ final class VersionVerifier {
           number,
           Rule.MODEL,
           "the weights, the optimizer state or the delta are not the server step from version %d",
-          number - 1);
+          parentNumber);
     } finally {
       DurableFiles.deleteRecursively(directory);
     }
@@ -274,7 +293,7 @@ final class VersionVerifier {
             () ->
                 state.isPresent()
                     ? step.apply(state.get())
-                    : step.apply(history.getFile(number - 1, Artifact.OPTIMIZER_STATE)));
+                    : step.apply(history.getFile(parentNumber, Artifact.OPTIMIZER_STATE)));
     require(
         runCheck(
             Rule.MODEL,
@@ -282,7 +301,7 @@ final class VersionVerifier {
         number,
         Rule.MODEL,
         "the weights or the optimizer state are not the server step from version %d",
-        number - 1);
+        parentNumber);
     if (published.isPacked()) {
       Checkpoint described =
           checkpoint.withDescription(ModelDescriptions.create(roster, Privacy.NOISED));
@@ -323,7 +342,7 @@ final class VersionVerifier {
   }
 
   private void verifyRecord() throws IOException {
-    if (version.hasTrainingCopy() || version.getFormatVersion() == 1) {
+    if (taskDefinition.getBody().isEmpty() && (version.hasTrainingCopy() || version.getFormatVersion() == 1)) {
       requireHeapForStep(suppliedRoster.getSettings());
     }
     require(

@@ -181,7 +181,7 @@ final class ModelCache {
       return false;
     }
     long missingSize = Math.max(0, base.getSize() - Files.size(baseFile));
-    long deltaCount = version.getNumber() - held.getNumber();
+    long deltaCount = Versions.getTaskVersion(version) - Versions.getTaskVersion(held);
     // Deltas of one run differ little in size. One delta is used even if the model is tiny.
     long maxCount =
         (version.getWeights().getSize() - missingSize) / Math.max(1, version.getDelta().getSize());

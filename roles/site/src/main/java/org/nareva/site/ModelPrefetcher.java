@@ -1,5 +1,6 @@
 package org.nareva.site;
 
+import java.util.Optional;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.nareva.documents.VersionSignatures;
@@ -16,9 +17,11 @@ final class ModelPrefetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(ModelPrefetcher.class);
 
   private final SiteContext site;
+private final SiteTasks tasks;
   private @Nullable Thread thread;
 
-  ModelPrefetcher(SiteContext site) {
+  ModelPrefetcher(SiteContext site, SiteTasks tasks) {
+    this.tasks = tasks;
     this.site = site;
   }
 
@@ -53,7 +56,10 @@ final class ModelPrefetcher {
   private void prefetchVersion(SignedVersion signed) throws InterruptedException {
     try {
       Version version = VersionSignatures.verify(signed, site.config().getRoster());
-      site.models().prefetchWeights(version, ModelCache.createSource(site.upstream(), version));
+      Optional<ModelCache> models = tasks.findModels(version.getTask().getId());
+      if (models.isPresent()) {
+        models.get().prefetchWeights(version, ModelCache.createSource(site.upstream(), version));
+      }
     } catch (IOException | RuntimeException failure) {
       if (Thread.interrupted()) {
         throw new InterruptedException();

@@ -1,5 +1,7 @@
 package org.nareva.site;
 
+import java.util.Optional;
+import org.nareva.config.TaskRule;
 import org.jspecify.annotations.Nullable;
 import org.nareva.config.ConfigException;
 import org.nareva.config.FileStamp;
@@ -18,9 +20,17 @@ final class PolicyMonitor {
   private final NodeConfig config;
   private @Nullable FileStamp checkedStamp;
   private boolean isPermitted;
+  private SitePolicy currentPolicy;
 
   PolicyMonitor(NodeConfig config) {
     this.config = config;
+    currentPolicy = config.getPolicy();
+  }
+
+  /** Returns the file's rule for a task, which applies with no restart. */
+  synchronized Optional<TaskRule> findTaskRule(String taskId) {
+    var _ = isPolicyPermitted();
+    return currentPolicy.findTaskRule(taskId);
   }
 
   /** Returns whether the file still permits every release that the running site would make. */
@@ -31,7 +41,8 @@ final class PolicyMonitor {
       checkedStamp = stamp;
       String cause = "policy.toml has become stricter; restart the site to apply it";
       try {
-        isPermitted = SitePolicy.load(config.getPolicyFile()).permitsPolicy(config.getPolicy());
+        currentPolicy = SitePolicy.load(config.getPolicyFile());
+isPermitted = currentPolicy.permitsPolicy(config.getPolicy());
       } catch (ConfigException failure) {
         isPermitted = false;
         cause = String.valueOf(failure.getMessage());

@@ -1,5 +1,6 @@
 package org.nareva.site;
 
+import org.nareva.protocol.v1.RoundTask;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,10 +42,11 @@ import org.slf4j.LoggerFactory;
 final class RoundWorker implements Runnable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RoundWorker.class);
 
-  private final SiteContext site;
+  private final SiteTasks tasks;
+  private final RoundTask task;
   private final Member self;
-  private final Settings settings;
-  private final SiteStateMachine stateMachine;
+  private SiteContext site;
+  private SiteStateMachine stateMachine;
   private final long round;
   private final long firstRound;
   private final Set<LedgerNote.Kind> notes = EnumSet.noneOf(LedgerNote.Kind.class);
@@ -57,12 +59,12 @@ final class RoundWorker implements Runnable {
   private volatile boolean delivering;
 
   /** {@code firstRound} is the first round that this process saw. */
-  RoundWorker(SiteContext site, long round, long firstRound) {
+  RoundWorker(SiteTasks tasks, RoundTask task, long round, long firstRound) {
     this.firstRound = firstRound;
-    this.site = site;
-    NodeConfig config = site.config();
-    this.self = config.getSelf();
-    this.settings = config.getRoster().getSettings();
+    this.tasks = tasks;
+    this.task = task;
+    this.site = tasks.getContext(task);
+    this.self = site.config().getSelf();
     this.stateMachine = site.createStateMachine();
     this.round = round;
     this.progress = site.createProgress(round);
@@ -79,7 +81,8 @@ final class RoundWorker implements Runnable {
   @Override
   public void run() {
     try {
-      boolean isMoved = true;
+      awaitTask();
+boolean isMoved = true;
       while (isMoved) {
         long assignment = site.subscription().getView().getAssignment().getNumber();
         runAssignment();
@@ -98,6 +101,15 @@ final class RoundWorker implements Runnable {
       // The round has closed or the node is stopping. This thread ends in either case.
     }
     reportEnd();
+  }
+
+  /** The region waits for a site that prepares the task. A recorded release needs no preparation. */
+  private void awaitTask() throws InterruptedException {
+    if (site.taskReadiness() == Readiness.TASK_UNAVAILABLE && site.ledger().getLastKnownState().getLastRound() < round) {
+      site = tasks.awaitContext(task);
+      stateMachine = site.createStateMachine();
+      progress = site.createProgress(round);
+    }
   }
 
   private void runAssignment() throws InterruptedException {
@@ -235,7 +247,7 @@ final class RoundWorker implements Runnable {
    */
   private void drawRelease(SiteAction.Draw draw) throws IOException, InterruptedException {
     Optional<Path> snapshotDirectory = site.getSnapshotDirectory();
-    var schedule = ReleaseSchedule.create(site.training().getDuration(), settings.dimension());
+    var schedule = ReleaseSchedule.create(site.training().getDuration(), draw.spec().getCalibration().dimension());
     var release = new ScheduledRelease(site, draw, schedule);
     try (release) {
       Signed header = release.buildPayload(modelFile);
@@ -303,6 +315,9 @@ final class RoundWorker implements Runnable {
     }
     if (!site.policyMonitor().isPolicyPermitted()) {
       throw new RefusedException(SiteStateMachine.POLICY_OUTDATED_REFUSAL);
+    }
+    if (!tasks.isCurrent(site)) {
+      throw new RefusedException(SiteStateMachine.TASK_REFUSAL);
     }
     if (!site.config().getSelf().equals(self)) {
       throw new RefusedException(

@@ -29,9 +29,12 @@ import org.nareva.site.training.Training;
 import org.nareva.site.training.TrainingInput;
 import org.nareva.site.training.UnpaidTrainingLimit;
 
-/** The parts of a site that outlive a round. */
-record SiteContext(
-    NodeConfig config,
+/**
+ * The parts of a site that outlive a round, for one task.
+ *
+ * @param taskReadiness unless it is {@code READY}, the other parts are those of the first task
+ */
+record SiteContext(NodeConfig config, Readiness taskReadiness,
     PolicyMonitor policyMonitor,
     Ledger ledger,
     SiteStorage storage,
@@ -48,6 +51,20 @@ record SiteContext(
     Upstream upstream,
     RoundSubscription subscription,
     Consumer<SiteEvent> listener) {
+  /** Returns the context of the task that {@code taskConfig} selects. */
+  SiteContext withTask(NodeConfig taskConfig, ModelCache taskModels, Training taskTraining, Optional<SnapshotWatcher> watcher, SiteProcess process) {
+    return new SiteContext(
+        taskConfig, Readiness.READY, policyMonitor, ledger, new SiteStorage(taskConfig, process), storageMonitor, outbox, taskModels, taskTraining,
+        new TrainerRetrial(taskConfig, taskTraining), workspaces, standby, trialUpload, watcher, unpaidTrainingLimit, upstream, subscription, listener);
+  }
+
+  /** Returns a context that declines every round for {@code cause}, but delivers a recorded release. */
+  SiteContext withoutTask(Readiness cause) {
+    return new SiteContext(
+        config, cause, policyMonitor, ledger, storage, storageMonitor, outbox, models, training,
+        retrial, workspaces, standby, trialUpload, snapshotWatcher, unpaidTrainingLimit, upstream, subscription, listener);
+  }
+
   SiteStateMachine createStateMachine() {
     return new SiteStateMachine(config.getSelf().id(), config.getRoster(), config.getPolicy());
   }
@@ -87,13 +104,14 @@ record SiteContext(
   SiteBudget createBudgetReport() throws IOException {
     LedgerState state = ledger.getState();
     long totalSpent = state.totalSpent();
+NodeConfig first = config.selectFirstTask();
     return SiteBudget.newBuilder()
         .setTotalSpent(totalSpent)
         .setMaxTotalSpent(state.getOpenDoubt() == null ? 0 : state.getMaxTotal())
         .setDelta(config.getPolicy().budget().delta())
         .setRemainingReleases(
             BudgetStatus.countRemainingReleases(
-                config.getPolicy().budget(), config.getRoster().getSettings(), totalSpent))
+                first.getPolicy().budget(), first.getRoster().getSettings(), totalSpent))
         .build();
   }
 
@@ -102,6 +120,9 @@ record SiteContext(
   }
 
   Readiness getReadiness() {
+    if (taskReadiness != Readiness.READY) {
+      return taskReadiness;
+    }
     if (!policyMonitor.isPolicyPermitted()) {
       return Readiness.POLICY_OUTDATED;
     }

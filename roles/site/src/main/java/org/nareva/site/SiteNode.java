@@ -1,5 +1,6 @@
 package org.nareva.site;
 
+import org.nareva.protocol.v1.RoundTask;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -71,7 +72,8 @@ public final class SiteNode implements AutoCloseable {
   private static final Duration INTERRUPT_INTERVAL = Duration.ofMillis(200);
 
   private final SiteContext site;
-  private final ModelPrefetcher prefetcher;
+  private final SiteTasks tasks;
+private final ModelPrefetcher prefetcher;
   private final String siteId;
   private final DirectoryLock lock;
 
@@ -79,11 +81,12 @@ public final class SiteNode implements AutoCloseable {
   private final Thread storageThread;
   private final Optional<Thread> watcherThread;
 
-  private SiteNode(SiteContext site, DirectoryLock lock) {
+  private SiteNode(SiteContext site, SiteProcess process, DirectoryLock lock) {
     this.site = site;
     this.siteId = site.config().getSelf().id();
     this.lock = lock;
-    prefetcher = new ModelPrefetcher(site);
+    tasks = new SiteTasks(site, process);
+prefetcher = new ModelPrefetcher(site, tasks);
 
     supervisorThread = Thread.ofVirtual().name(siteId).unstarted(this::superviseRounds);
     storageThread = Thread.ofVirtual().name(siteId + "-storage").unstarted(site.storageMonitor());
@@ -143,8 +146,7 @@ public final class SiteNode implements AutoCloseable {
               () -> SiteContext.withdrawCheckIn(subscription));
       var site =
           new SiteContext(
-              config,
-              new PolicyMonitor(config),
+              config, Readiness.READY, new PolicyMonitor(config),
               ledger,
               new SiteStorage(config, process),
               storageMonitor,
@@ -161,7 +163,7 @@ public final class SiteNode implements AutoCloseable {
               upstream,
               subscription,
               listener);
-      var node = new SiteNode(site, lock);
+      var node = new SiteNode(site, process, lock);
       site.subscription().start();
       node.supervisorThread.start();
       node.storageThread.start();
@@ -185,6 +187,12 @@ public final class SiteNode implements AutoCloseable {
 
   /** As {@link #createTrainer(NodeConfig)}, on the snapshot that {@code store} provides. */
   public static Trainer createTrainer(NodeConfig config, SnapshotStore store) throws IOException {
+    return switch (config.getRoster().getTaskKind()) {
+      case TRAINING -> createModelTrainer(config, store);
+    };
+  }
+
+  private static Trainer createModelTrainer(NodeConfig config, SnapshotStore store) throws IOException {
     if (config.getTrainer().isPresent()) {
       if (config.getRoster().getSettings().optimizer() == Optimizer.CALIBRATED) {
         LOGGER.warn(
@@ -198,6 +206,9 @@ public final class SiteNode implements AutoCloseable {
         .orElse(true)) {
       throw new ConfigException(
           "the federation has its own model, so " + config.getFile() + " needs a [trainer] table");
+    }
+    if (config.getRecords() instanceof RecordsConfig.Csv && config.getRoster().getSettings().records() == null) {
+      throw new ConfigException("the task has no [records] table, so its rule in policy.toml needs a trainer");
     }
     int dimension = config.getRoster().getSettings().dimension();
     return switch (config.getRecords()) {
@@ -261,7 +272,8 @@ public final class SiteNode implements AutoCloseable {
   public void close() {
     stopThread(supervisorThread);
     prefetcher.stop();
-    stopThread(storageThread);
+tasks.close();
+stopThread(storageThread);
     site.trialUpload().findRunningThread().ifPresent(SiteNode::stopThread);
     site.standby().findRunningThread().ifPresent(SiteNode::stopThread);
     site.subscription().close();
@@ -287,7 +299,9 @@ public final class SiteNode implements AutoCloseable {
         firstRound = Math.min(firstRound, view.getRound());
         if (!SiteStateMachine.isClosed(view.getRound(), view)) {
           deletePayloads(view.getRound() - 1);
-          view = runRound(view.getRound(), firstRound);
+          RoundTask task = view.getTask();
+          view = runRound(view.getRound(), task, firstRound);
+          deleteEndedTasks(task);
         }
         closed = view;
         deletePayloads(SiteStateMachine.getLastSettledRound(closed));
@@ -307,7 +321,7 @@ public final class SiteNode implements AutoCloseable {
       try {
         SpendRecovery.reconcileLedger(site, closedRound);
         site.trialUpload().startIfPending(site);
-        site.updateCheckIn();
+        tasks.getContext(site.subscription().getView().getTask()).updateCheckIn();
       } catch (IOException | RuntimeException _) {
         // The next round's worker reports the failure.
         SiteContext.withdrawCheckIn(site.subscription());
@@ -317,9 +331,9 @@ public final class SiteNode implements AutoCloseable {
   }
 
   /** Returns a view of {@code round} that shows it closed, once its worker has ended. */
-  private RoundView runRound(long round, long firstRound) throws InterruptedException {
+  private RoundView runRound(long round, RoundTask task, long firstRound) throws InterruptedException {
     prefetcher.stop();
-    var worker = new RoundWorker(site, round, firstRound);
+    var worker = new RoundWorker(tasks, task, round, firstRound);
     Thread thread = Thread.ofVirtual().name(siteId + "-round-" + round).start(worker);
     try {
       RoundView closed =
@@ -351,6 +365,16 @@ public final class SiteNode implements AutoCloseable {
     } catch (IOException | RuntimeException failure) {
       LOGGER.warn(
           "{} cannot update its ledger until the next round: {}", siteId, failure.toString());
+    }
+  }
+
+  private void deleteEndedTasks(RoundTask task) {
+    try {
+      if (task.getOpenTaskIdsCount() > 0) {
+        tasks.retainTasks(task.getOpenTaskIdsList());
+      }
+    } catch (IOException failure) {
+      LOGGER.warn("{} cannot delete the files of an ended task", siteId, failure);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.nareva.site;
 
+import org.nareva.config.Task;
 import com.google.protobuf.ByteString;
 import java.util.EnumSet;
 import java.util.Locale;
@@ -47,6 +48,9 @@ public final class SiteStateMachine {
   static final Refusal POLICY_OUTDATED_REFUSAL =
       RefusedException.createRefusal(
           Reason.POLICY_VIOLATION, "policy.toml has become stricter or invalid; restart the site");
+
+  static final Refusal TASK_REFUSAL =
+      RefusedException.createRefusal(Reason.POLICY_VIOLATION, "the site's policy does not join this task");
 
   static final Refusal TRIAL_PENDING_REFUSAL =
       RefusedException.createRefusal(
@@ -126,7 +130,7 @@ public final class SiteStateMachine {
     if (!isWilling(ledger, progress)) {
       return CheckIn.getDefaultInstance();
     }
-    CheckIn.Builder checkIn = CheckIn.newBuilder().setSiteCount(1);
+    CheckIn.Builder checkIn = CheckIn.newBuilder().setSiteCount(1).setTaskId(roster.getTaskId());
     if (minSites > roster.getSettings().minSites()) {
       checkIn.putSiteCountsByMinFloor(minSites, 1);
     }
@@ -191,13 +195,28 @@ public final class SiteStateMachine {
       return new SiteAction.AwaitSpec();
     }
     RoundSpec spec = verifySpec(view.getSpec(), progress.round(), model);
-    return new SiteAction.Draw(spec, model, ledger.totalSpent() + spec.getCost());
+    return new SiteAction.Draw(spec, model, ledger.totalSpent() + spec.getCost(), getTaskSpent(ledger) + spec.getCost());
+  }
+
+  private long getTaskSpent(LedgerState ledger) {
+    return Math.min(ledger.totalSpent(), ledger.taskSpends().computeSpend(roster));
+  }
+
+  /** The first task's share in the roster only sets its allowance, as the roster's cap does. */
+  private void checkTaskShare(LedgerState ledger) {
+    long taskCap =
+        Math.min(budget.getTaskCap(), roster.findTask().isPresent() ? roster.getSettings().budget().getTaskCap() : cap);
+    if (maxCost > taskCap - getTaskSpent(ledger)) {
+      throw new RefusedException(
+          Reason.BUDGET_EXHAUSTED,
+          "another round would pass the share of task " + Task.formatName(roster.getTaskId()));
+    }
   }
 
   private SiteAction decideDownload(RoundView view) {
     checkModel(view.getModel());
     Version base = VersionSignatures.verify(view.getBaseVersion(), roster);
-    if (!Versions.getTrainingModel(base).equals(view.getModel())) {
+    if (!Versions.getTrainingModel(base).equals(view.getModel()) || !base.getTask().getId().equals(roster.getTaskId())) {
       throw new RefusedException(
           Reason.INVALID_MODEL, "the model is not that of the signed version " + base.getNumber());
     }
@@ -218,6 +237,12 @@ public final class SiteStateMachine {
           "round %d is not above the recorded round %d"
               .formatted(progress.round(), ledger.getCoveredRound()));
     }
+    if (progress.readiness() == Readiness.TASK_NOT_JOINED) {
+      throw new RefusedException(TASK_REFUSAL);
+    }
+    if (progress.readiness() == Readiness.TASK_UNAVAILABLE) {
+      throw new RefusedException(Reason.RECORDS_UNAVAILABLE, "the site has no valid records or trainer for this task");
+    }
     if (!acceptsUnit) {
       throw new RefusedException(
           Reason.POLICY_VIOLATION, "the site's policy does not accept the patient unit");
@@ -234,7 +259,8 @@ public final class SiteStateMachine {
                   / 1000,
               budget.epsilon()));
     }
-    long rosterAllowance = roster.getSettings().budget().getAllowance();
+    checkTaskShare(ledger);
+long rosterAllowance = roster.getSettings().budget().getAllowance();
     if (rosterAllowance > maxCost) {
       throw new RefusedException(
           Reason.POLICY_VIOLATION,
@@ -245,7 +271,7 @@ public final class SiteStateMachine {
       throw new RefusedException(Reason.RECORDS_UNAVAILABLE, "the site has no valid records");
     }
     switch (progress.readiness()) {
-      case READY -> {}
+      case READY, TASK_NOT_JOINED, TASK_UNAVAILABLE -> {}
       case TRAINER_FAILED ->
           throw new RefusedException(
               Reason.REASON_UNSPECIFIED,
@@ -290,6 +316,9 @@ public final class SiteStateMachine {
 
   private RoundSpec verifySpec(ByteString bytes, long round, BlobRef model) {
     RoundSpec spec = RoundSpec.verify(bytes, roster);
+    if (!spec.getRoster().findTask().equals(roster.findTask())) {
+      throw new RefusedException(Reason.INVALID_SPEC, "the spec is for another task than the round");
+    }
     if (spec.getRound() != round) {
       throw new RefusedException(
           Reason.INVALID_SPEC,

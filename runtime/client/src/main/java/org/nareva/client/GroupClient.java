@@ -285,7 +285,28 @@ public final class GroupClient implements Upstream {
         });
   }
 
-  /** Returns the record of {@link #getSignedVersion}. */
+  /** As {@link #getSignedVersion}, by the numbers of the task that this client's configuration selects. */
+  public Version getTaskVersion(OptionalLong number, Duration timeout) throws InterruptedException {
+    return getTaskVersion(config.getRoster().getTaskId(), number, timeout);
+  }
+
+  public Version getTaskVersion(String taskId, OptionalLong number, Duration timeout) throws InterruptedException {
+    VersionRequest.Builder request = VersionRequest.newBuilder().setTaskId(taskId);
+    number.ifPresent(request::setNumber);
+    Operation operation = createOperation("GetVersion", timeout);
+    SignedVersion signed =
+        operation.callAnyReplica(
+            target ->
+                fetchSignedVersion(
+                    operation,
+                    target,
+                    AggregatorGrpc.getGetVersionMethod(),
+                    request.build(),
+                    version -> Versions.isTaskVersion(version, taskId, number)));
+    return Versions.parse(signed.getRecord());
+  }
+
+  /** Returns the record of {@link #getSignedVersion}, which numbers the records of all tasks. */
   public ByteString getVersion(OptionalLong number, Duration timeout) throws InterruptedException {
     return getSignedVersion(number, timeout).getRecord();
   }
@@ -355,9 +376,7 @@ public final class GroupClient implements Upstream {
       PublishRequest request, @Nullable Path file, Duration timeout, LongConsumer onProgress)
       throws IOException, InterruptedException {
     BlobRef weights =
-        request.hasFile()
-            ? request.getFile()
-            : Versions.parse(getVersion(OptionalLong.of(request.getRepublishedVersion()), timeout))
+        !request.hasRepublishedVersion() ? request.getFile() : Versions.parse(getVersion(OptionalLong.of(request.getRepublishedVersion()), timeout))
                 .getWeights();
     ByteString claimed =
         createOperation("PublishModel", timeout)

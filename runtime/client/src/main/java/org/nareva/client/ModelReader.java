@@ -1,5 +1,9 @@
 package org.nareva.client;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.nareva.config.Task;
+import org.nareva.documents.Versions;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -47,14 +51,26 @@ public final class ModelReader implements AutoCloseable {
 
   private final ReadEndpoints endpoints;
   private final ByteString rootPublicKey;
+  private final String taskId;
   private final SeenVersions seen = new SeenVersions();
+
+  /** Until a record shows several tasks, the first task's paths number all records. */
+  private volatile boolean hasSeenTasks;
+
+  private final AtomicLong highestTaskVersion = new AtomicLong(-1);
   private volatile @Nullable Roster newestRoster;
 
   /** The highest version whose certificate this reader has verified. Version 1 needs none. */
   private volatile long certifiedVersion = 1;
 
-  /** Creates a reader, which closes {@code endpoints}. */
+  /** Creates a reader of the first task, which closes {@code endpoints}. */
   public ModelReader(ReadEndpoints endpoints, ByteString rootPublicKey) {
+    this(endpoints, rootPublicKey, Task.FIRST_NAME);
+  }
+
+  /** Creates a reader whose version numbers and latest version are those of {@code task}. */
+  public ModelReader(ReadEndpoints endpoints, ByteString rootPublicKey, String task) {
+    taskId = Task.parseName(task);
     this.endpoints = endpoints;
     this.rootPublicKey = rootPublicKey;
   }
@@ -88,8 +104,8 @@ public final class ModelReader implements AutoCloseable {
     return endpoints.readFromAnyEndpoint(
         endpoint -> {
           PublishedVersion latest = fetchLinked(endpoint, OptionalLong.empty());
-          long number = latest.version().getNumber();
-          long highest = seen.getHighestNumber();
+          long number = Versions.getTaskVersion(latest.version());
+          long highest = highestTaskVersion.get();
           if (number < highest) {
             throw new IOException(
                 "the latest version is %d, but %d was already seen".formatted(number, highest));
@@ -104,11 +120,34 @@ public final class ModelReader implements AutoCloseable {
   }
 
   /**
-   * Returns a version, or the latest, after verifying only its signatures. It is for an auditor,
-   * which verifies the whole chain itself.
+   * Returns a record of any task, or the last one, after verifying only its signatures. It is for an
+   * auditor, which verifies the whole chain itself.
    */
   public PublishedVersion getUnlinkedVersion(OptionalLong number) throws InterruptedException {
-    return endpoints.readFromAnyEndpoint(endpoint -> fetchSigned(endpoint, number));
+    return endpoints.readFromAnyEndpoint(
+        endpoint -> {
+          if (number.isEmpty()) {
+            return verifySigned(endpoint, fetchLastRecord(endpoint), _ -> true);
+          }
+          String path = getRecordPath(number.getAsLong()) + "/signed_record";
+          return verifySigned(
+              endpoint, endpoints.fetchDocument(endpoint, path), version -> version.getNumber() == number.getAsLong());
+        });
+  }
+
+  private byte[] fetchLastRecord(URI endpoint) throws IOException, InterruptedException {
+    try {
+      return endpoints.fetchDocument(endpoint, "records/latest/signed_record");
+    } catch (RefusedException e) {
+      if (e.getReason() != Reason.NOT_FOUND || hasSeenTasks) {
+        throw e;
+      }
+      return endpoints.fetchDocument(endpoint, "models/latest/signed_record"); // A release before 0.5.0.
+    }
+  }
+
+  private String getRecordPath(long number) {
+    return (hasSeenTasks ? "records/" : "models/") + number;
   }
 
   /** Returns the API's JSON description, of which only the number and the hash are verified. */
@@ -116,10 +155,10 @@ public final class ModelReader implements AutoCloseable {
     long number = published.version().getNumber();
     return endpoints.readFromAnyEndpoint(
         endpoint -> {
-          String path = "models/" + number;
+          String path = getRecordPath(number);
           JsonNode json = JsonMapper.shared().readTree(endpoints.fetchDocument(endpoint, path));
           byte[] record = endpoints.fetchDocument(endpoint, path + "/record");
-          if (json.required("version").asLong() != number
+          if (json.required("version").asLong() != Versions.getTaskVersion(published.version())
               || !json.required("hash").asString().equals(Hashes.toHex(published.hash()))
               || !Hashes.compute(record).equals(published.hash())) {
             throw new VerificationException(
@@ -142,7 +181,7 @@ public final class ModelReader implements AutoCloseable {
       Version version, Artifact artifact, Path outputFile, LongConsumer onProgress)
       throws IOException, InterruptedException {
     BlobRef blob = artifact.getBlob(version);
-    String path = "models/" + version.getNumber() + "/" + artifact.getPathName();
+    String path = getRecordPath(version.getNumber()) + "/" + artifact.getPathName();
     if (blob.getHash().isEmpty()) {
       throw new RefusedException(
           Reason.NOT_FOUND,
@@ -160,7 +199,7 @@ public final class ModelReader implements AutoCloseable {
             } catch (RefusedException e) {
               if (e.getReason() == Reason.NOT_FOUND) {
                 // The file is lost only if this endpoint has the version's record.
-                var _ = fetchSavedDocument(endpoint, version.getNumber(), "record");
+                var _ = fetchSavedDocument(endpoint, getRecordPath(version.getNumber()), "record");
               }
               throw e;
             }
@@ -182,7 +221,7 @@ public final class ModelReader implements AutoCloseable {
   public ByteString getRosterFile(long number) throws InterruptedException {
     return endpoints.readFromAnyEndpoint(
         endpoint ->
-            ByteString.copyFrom(endpoints.fetchDocument(endpoint, "models/" + number + "/roster")));
+            ByteString.copyFrom(endpoints.fetchDocument(endpoint, getRecordPath(number) + "/roster")));
   }
 
   @Override
@@ -197,45 +236,57 @@ public final class ModelReader implements AutoCloseable {
         published.version().getNumber(),
         published.hash(),
         (first, last) -> fetchChainRecords(endpoint, first, last));
+    highestTaskVersion.accumulateAndGet(Versions.getTaskVersion(published.version()), Math::max);
     return published;
   }
 
   private List<ByteString> fetchChainRecords(URI endpoint, long first, long last)
       throws IOException, InterruptedException {
-    return VersionChain.parseFrom(fetchSavedDocument(endpoint, last, "chain?first=" + first))
+    return VersionChain.parseFrom(fetchSavedDocument(endpoint, getRecordPath(last), "chain?first=" + first))
         .getRecordsList();
   }
 
-  /** Version {@code number} is known to be saved, so NOT_FOUND is a failure of the endpoint. */
-  private byte[] fetchSavedDocument(URI endpoint, long number, String name)
+  /** The version at {@code path} is known to be saved, so NOT_FOUND is a failure of the endpoint. */
+  private byte[] fetchSavedDocument(URI endpoint, String path, String name)
       throws IOException, InterruptedException {
     try {
-      return endpoints.fetchDocument(endpoint, "models/" + number + "/" + name);
+      return endpoints.fetchDocument(endpoint, path + "/" + name);
     } catch (RefusedException e) {
       if (e.getReason() != Reason.NOT_FOUND) {
         throw e;
       }
       throw new IOException(
-          "the server lacks version %d, so its history is outdated or forked".formatted(number), e);
+          "the server lacks version %s, so its history is outdated or forked".formatted(path.substring(path.lastIndexOf('/') + 1)), e);
     }
   }
 
   private PublishedVersion fetchSigned(URI endpoint, OptionalLong requested)
       throws IOException, InterruptedException {
     String name = requested.isPresent() ? Long.toString(requested.getAsLong()) : "latest";
-    SignedVersion signed =
-        SignedVersion.parseFrom(
-            requested.isPresent() && requested.getAsLong() <= seen.getHighestNumber()
-                ? fetchSavedDocument(endpoint, requested.getAsLong(), "signed_record")
-                : endpoints.fetchDocument(endpoint, "models/" + name + "/signed_record"));
-    long number = Version.parseFrom(signed.getRecord()).getNumber();
-    if (number != requested.orElse(number)) {
-      throw new IOException("received version %d, expected %s".formatted(number, name));
+    String path = (taskId.equals(Task.FIRST_ID) ? "" : "tasks/" + taskId + "/") + "models/" + name;
+    byte[] document =
+        requested.isPresent() && requested.getAsLong() <= highestTaskVersion.get()
+            ? fetchSavedDocument(endpoint, path, "signed_record")
+            : endpoints.fetchDocument(endpoint, path + "/signed_record");
+    return verifySigned(endpoint, document, version -> Versions.isTaskVersion(version, taskId, requested));
+  }
+
+  private PublishedVersion verifySigned(URI endpoint, byte[] document, Predicate<Version> isRequested)
+      throws IOException, InterruptedException {
+    SignedVersion signed = SignedVersion.parseFrom(document);
+    Version claimed = Version.parseFrom(signed.getRecord());
+    long number = claimed.getNumber();
+    if (!isRequested.test(claimed)) {
+      throw new IOException(
+          "received version %d, expected another version or task".formatted(Versions.getTaskVersion(claimed)));
     }
     Roster known = newestRoster;
     try {
       Version version =
           VersionSignatures.verify(signed, updateRoster(endpoint, signed.getRosterVersion()));
+      if (version.hasTask()) {
+        hasSeenTasks = true;
+      }
       return new PublishedVersion(version, Hashes.compute(signed.getRecord()));
     } catch (RefusedException | ConfigException e) {
       if (known != null

@@ -1,5 +1,6 @@
 package org.nareva.client;
 
+import org.nareva.protocol.v1.TaskPosition;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusException;
@@ -45,7 +46,8 @@ record Publication(
             .setOrigin(request.hasFile() ? Version.Origin.SUPPLIED : Version.Origin.REPUBLISHED)
             .setRepublishedVersion(request.getRepublishedVersion())
             .setApprovedVersion(request.getApprovedVersion())
-            .setWeights(weights);
+            .setTask(TaskPosition.newBuilder().setId(request.getTaskId()))
+.setWeights(weights);
     return request.toBuilder()
         .setApproval(OperatorApprovals.sign(operator.getIdentity(), version))
         .build();

@@ -23,11 +23,7 @@ final class SeenVersions {
   /** The keys are consecutive. */
   private final NavigableMap<Long, ByteString> hashesByNumber = new TreeMap<>();
 
-  private volatile long highestNumber = -1;
-
-  long getHighestNumber() {
-    return highestNumber;
-  }
+  
 
   /** Adds a signed version and the records that link it, or throws and changes nothing. */
   synchronized void addVersion(long number, ByteString hash, ChainSource source)
@@ -49,7 +45,7 @@ final class SeenVersions {
       }
     }
     hashesByNumber.putAll(chain);
-    highestNumber = hashesByNumber.lastKey();
+    
   }
 
   private static Map<Long, ByteString> fetchChain(

@@ -102,7 +102,7 @@ final class SimulatedSite {
     ledger = LedgerState.EMPTY;
     getDisk().entries().forEach(entry -> ledger = ledger.withEntry(entry));
     if (scheduler.mutation == Mutation.REDRAW_AFTER_RESTART) {
-      ledger = new LedgerState(ledger.totalSpent(), null, 0, null, 0);
+      ledger = new LedgerState(ledger.totalSpent(), null, 0, null, 0, ledger.taskSpends());
     }
     sendHeartbeats();
     if (world.federation.hasStandbys) {

@@ -1,5 +1,8 @@
 package org.nareva.cli.audit;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Map;
+import org.nareva.config.Task;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -26,7 +29,9 @@ public record AuditSummary(
     double delta,
     List<OperatorVersion> operatorVersions,
     List<AuditState.Restore> restores,
-    @Nullable Site site) {
+    @Nullable Site site, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TaskRecords> tasks) {
+  /** {@code records} has the number of each version's record, by which the other fields name versions. */
+  record TaskRecords(String id, List<Integer> records) {}
 
   /** A version whose model an operator chose: a supplied file, or a copy of an earlier version. */
   record OperatorVersion(int version, String weightsSha256, @Nullable Integer copyOf) {}
@@ -57,7 +62,15 @@ public record AuditSummary(
         delta,
         operatorVersions,
         state.getRestores().stream().map(restore -> omitReturnedVersions(restore, state)).toList(),
-        siteId == null ? null : createSite(state, siteId, delta));
+        siteId == null ? null : createSite(state, siteId, delta), listTasks(state));
+  }
+
+  private static List<TaskRecords> listTasks(AuditState state) {
+    Map<String, List<Integer>> numbers = state.getTasks().getNumbers();
+    return numbers.entrySet().stream()
+        .filter(_ -> numbers.size() > 1)
+        .map(task -> new TaskRecords(Task.formatName(task.getKey()), task.getValue()))
+        .toList();
   }
 
   private static AuditState.Restore omitReturnedVersions(
@@ -82,6 +95,12 @@ public record AuditSummary(
         Output.toSingleLine(
             "%s: versions 0 to %d are verified, %d of them in this audit."
                 .formatted(federation, latestVersion, newVersionCount)));
+    if (!tasks.isEmpty()) {
+      out.println("This report numbers the records of all tasks together.");
+    }
+    for (TaskRecords task : tasks) {
+      out.printf("Task %s: its versions 0 to %d are records %s.%n", task.id(), task.records().size() - 1, formatRanges(task.records()));
+    }
     out.printf("The hash of version %d is %s.%n", latestVersion, latestHash);
     out.printf(
         "%d sites have contributed. The highest spend is epsilon %s at delta %s.%n",

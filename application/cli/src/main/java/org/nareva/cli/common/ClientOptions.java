@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
 /** The arguments of every command that calls a running federation. */
 @SuppressWarnings("NullAway.Init")
 public // picocli sets the fields.
-final class ClientOptions {
+class ClientOptions {
   /** A status lists every refused site of the recent rounds. */
   private static final int MAX_STATUS_SIZE = 32 << 20;
 
@@ -106,6 +106,22 @@ final class ClientOptions {
     }
     try (GroupClient client = openClient(operator)) {
       return client.callLeader(AggregatorGrpc.getControlMethod(), request, getTimeout());
+    }
+  }
+
+  /**
+   * Repeats {@code request}, whose reply the leader delays while too few key holders store its effect.
+   *
+   * @param effect what holds even if they do not
+   */
+  public void sendWitnessedControl(NodeConfig operator, ControlRequest request, String effect) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + getTimeout().toNanos();
+    while (sendControl(operator, request).getIsUnwitnessed()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IllegalStateException(
+            effect + ", but too few key holders store the " + (request.hasChangeTask() ? "change" : "pause")
+                + ", so a restore of the national group would undo it; repeat this command once 5 of them run");
+      }
     }
   }
 

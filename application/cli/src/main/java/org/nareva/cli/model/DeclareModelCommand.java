@@ -1,5 +1,6 @@
 package org.nareva.cli.model;
 
+import org.nareva.cli.common.TaskOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +29,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class DeclareModelCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
-  @Mixin ClientOptions options;
+  @Mixin TaskOptions options;
 
   @Parameters(index = "1", paramLabel = "FILE", description = "A file of the built-in model.")
   Path modelFile;

@@ -1,5 +1,6 @@
 package org.nareva.cli.model;
 
+import org.nareva.documents.Versions;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.nareva.model.hospital.RiskCalibration;
@@ -27,7 +28,7 @@ final class GetModelCommand extends VersionCommand {
         .getOut()
         .printf(
             "Saved version %d (round %d, %d sites, SHA-256 %s) to %s%n",
-            version.getNumber(),
+            Versions.getTaskVersion(version),
             version.getRound(),
             version.getSiteCount(),
             Hashes.toHex(version.getWeights().getHash()),

@@ -90,9 +90,9 @@ public final class ModelDownload {
   /** Follows {@link Versions#LATEST_APPROVAL} to the version that it approves. */
   private static Version fetchVersion(GroupClient client, OptionalLong number, Duration timeout)
       throws InterruptedException {
-    Version version = Versions.parse(client.getVersion(number, timeout));
+    Version version = client.getTaskVersion(number, timeout);
     return number.equals(OptionalLong.of(Versions.LATEST_APPROVAL))
-        ? fetchVersion(client, OptionalLong.of(version.getApprovedVersion()), timeout)
+        ? fetchVersion(client, OptionalLong.of(Versions.getApprovedTaskVersion(version)), timeout)
         : version;
   }
 

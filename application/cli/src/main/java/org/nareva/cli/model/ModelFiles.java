@@ -1,5 +1,6 @@
 package org.nareva.cli.model;
 
+import org.nareva.documents.Versions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -89,8 +90,7 @@ final class ModelFiles {
       throws IOException, InterruptedException {
     BlobRef weights = Blobs.toRef(BlobId.compute(file));
     try (GroupClient client = ClientOptions.openReader(config, timeout)) {
-      Version latest = Version.parseFrom(client.getVersion(OptionalLong.empty(), timeout));
-      for (long number = latest.getNumber(); number >= 0; number--) {
+      Version latest = client.getTaskVersion(OptionalLong.empty(), timeout); for (long number = Versions.getTaskVersion(latest); number >= 0; number--) {
         if (hasWeights(client, number, weights, timeout)) {
           return true;
         }
@@ -103,9 +103,7 @@ final class ModelFiles {
 
   private static boolean hasWeights(
       GroupClient client, long number, BlobRef weights, Duration timeout)
-      throws IOException, InterruptedException {
-    try {
-      return Version.parseFrom(client.getVersion(OptionalLong.of(number), timeout))
+      throws InterruptedException { try { return client.getTaskVersion(OptionalLong.of(number), timeout)
           .getWeights()
           .equals(weights);
     } catch (RefusedException e) {

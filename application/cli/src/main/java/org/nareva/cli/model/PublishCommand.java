@@ -1,5 +1,7 @@
 package org.nareva.cli.model;
 
+import org.nareva.cli.common.Publications;
+import org.nareva.cli.common.TaskOptions;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -47,7 +49,7 @@ import picocli.CommandLine.Spec;
 abstract class PublishCommand implements Callable<Integer> {
 
   @Spec CommandSpec spec;
-  @Mixin ClientOptions options;
+  @Mixin TaskOptions options;
 
   @Option(
       names = "--new-layout",
@@ -83,63 +85,45 @@ abstract class PublishCommand implements Callable<Integer> {
 
   int publishModel(NodeConfig config, PublishRequest.Builder request, @Nullable Path file)
       throws IOException, InterruptedException {
-    request.setRequestId(ByteString.copyFrom(requestId)).setAllowNewLayout(allowNewLayout);
+    request.setRequestId(ByteString.copyFrom(requestId)).setAllowNewLayout(allowNewLayout).setTaskId(config.getRoster().getTaskId());
     Version version;
     try (GroupClient client = ClientOptions.openClient(config)) {
       // Fails within --timeout if the federation is down, instead of after a round's duration.
-      Version latest =
-          Version.parseFrom(client.getVersion(OptionalLong.empty(), options.getTimeout()));
-      if (latest.getNumber() != printedNumber) {
-        printedNumber = latest.getNumber();
+      long latest = Versions.getTaskVersion(client.getTaskVersion(OptionalLong.empty(), options.getTimeout()));
+      if (latest != printedNumber) { printedNumber = latest;
         spec.commandLine()
             .getErr()
             .printf(
                 "The latest version is %d. Waiting for any round in progress to end.%n",
                 printedNumber);
       }
-      version = sendRequest(client, request.build(), file, computeTimeout(config));
+      version = Publications.sendRequest(client, request.build(), file, computeTimeout(config), spec.commandLine().getErr());
     }
     spec.commandLine()
         .getOut()
         .printf(
             "Saved version %d (SHA-256 %s). %s.%n",
-            version.getNumber(),
-            Hashes.toHex(version.getWeights().getHash()),
+            Versions.getTaskVersion(version), Hashes.toHex(version.getWeights().getHash()),
             version.getApprovedVersion() > 0
                 ? "It records the approval of version %d, and leaves the model in training unchanged"
-                    .formatted(version.getApprovedVersion())
+                    .formatted(Versions.getApprovedTaskVersion(version))
                 : "The next round trains from it");
     return ExitCode.OK;
   }
 
-  /** A round collects for a deadline and a grace, and may publish for a deadline and two more. */
   Duration computeTimeout(NodeConfig config) {
-    Schedule schedule = config.getRoster().getSettings().schedule();
-    return schedule
-        .deadline()
-        .multipliedBy(2)
-        .plus(schedule.grace().multipliedBy(3))
-        .plus(options.getTimeout());
+    return Publications.computeTimeout(config, options.getTimeout());
   }
 
-  private Version sendRequest(
-      GroupClient client, PublishRequest request, @Nullable Path file, Duration timeout)
-      throws IOException, InterruptedException {
-    try (var progress = ProgressBar.create(spec.commandLine().getErr())) {
-      return Version.parseFrom(
-          client.publishModel(
-              request,
-              file,
-              timeout,
-              size -> progress.reportProgress("Uploading", size, request.getFile().getSize())));
+  /** Returns the number of the record that has the selected task's {@code version}. */
+  long fetchRecordNumber(NodeConfig config, long version) throws InterruptedException {
+    if (version < 0) {
+      throw new IllegalArgumentException("version " + version + " does not exist");
+    }
+    try (GroupClient client = ClientOptions.openClient(config)) {
+      return client.getTaskVersion(OptionalLong.of(version), options.getTimeout()).getNumber();
     } catch (RefusedException e) {
-      if (e.getReason() == Reason.INVALID_MODEL || e.getReason() == Reason.NOT_FOUND) {
-        throw new IllegalArgumentException(e.getRefusal().getDetail(), e);
-      }
-      throw e;
-    } catch (UnavailableException e) {
-      throw new IOException(
-          e.getMessage() + "; the version may have been saved, so check 'nareva status' first", e);
+      throw e.getReason() == Reason.NOT_FOUND ? new IllegalArgumentException(e.getRefusal().getDetail(), e) : e;
     }
   }
 
@@ -219,17 +203,18 @@ abstract class PublishCommand implements Callable<Integer> {
         throw new IllegalArgumentException("VERSION must be at least 1, not " + versionNumber);
       }
       checkCalibration(config);
+long approvedNumber = fetchRecordNumber(config, versionNumber);
       // One wait for the round in progress, and one until its version is served.
       long endNanos = System.nanoTime() + computeTimeout(config).multipliedBy(2).toNanos();
       while (true) {
         try (GroupClient client = ClientOptions.openClient(config)) {
           Version latest =
-              Version.parseFrom(client.getVersion(OptionalLong.empty(), options.getTimeout()));
+              client.getTaskVersion(OptionalLong.empty(), options.getTimeout());
           publishModel(
               config,
               PublishRequest.newBuilder()
                   .setRepublishedVersion(latest.getNumber())
-                  .setApprovedVersion(versionNumber),
+                  .setApprovedVersion(approvedNumber),
               null);
           spec.commandLine().getOut().println("Version " + versionNumber + " is approved.");
           return ExitCode.OK;
@@ -252,7 +237,7 @@ abstract class PublishCommand implements Callable<Integer> {
     @Override
     int runRequest(NodeConfig config) throws IOException, InterruptedException {
       return publishModel(
-          config, PublishRequest.newBuilder().setRepublishedVersion(versionNumber), null);
+          config, PublishRequest.newBuilder().setRepublishedVersion(fetchRecordNumber(config, versionNumber)), null);
     }
   }
 }

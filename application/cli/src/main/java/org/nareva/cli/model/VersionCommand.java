@@ -1,5 +1,6 @@
 package org.nareva.cli.model;
 
+import org.nareva.cli.common.TaskOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -21,7 +22,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 abstract class VersionCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
-  @Mixin ClientOptions options;
+  @Mixin TaskOptions options;
 
   @Option(names = "--version", paramLabel = "N", description = "Default: the latest version.")
   @Nullable Long versionNumber;
@@ -49,7 +50,7 @@ abstract class VersionCommand implements Callable<Integer> {
         file ->
             spec.commandLine()
                 .getErr()
-                .println("Using version " + saveWeights(config, file).getNumber()));
+                .println("Using version " + Versions.getTaskVersion(saveWeights(config, file))));
   }
 
   static void requireOutputFile(Path output) throws NoSuchFileException {

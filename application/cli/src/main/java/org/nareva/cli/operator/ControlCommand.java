@@ -61,22 +61,10 @@ abstract class ControlCommand implements Callable<Integer> {
       return ControlRequest.newBuilder().setSetPaused(true).build();
     }
 
-    /** The leader delays each reply while too few key holders store the pause. */
+    
     @Override
     void awaitEffect(NodeConfig operator) throws InterruptedException {
-      ControlRequest request = createRequest(operator.getRoster());
-      long deadlineNanos = System.nanoTime() + options.getTimeout().toNanos();
-      try (GroupClient client = ClientOptions.openClient(operator)) {
-        while (client
-            .callLeader(AggregatorGrpc.getControlMethod(), request, options.getTimeout())
-            .getIsUnwitnessed()) {
-          if (System.nanoTime() - deadlineNanos > 0) {
-            throw new IllegalStateException(
-                "no further round opens, but too few key holders store the pause, so a restore of the"
-                    + " national group would undo it; repeat this command once 5 of them run");
-          }
-        }
-      }
+      options.sendWitnessedControl(operator, createRequest(operator.getRoster()), "no further round opens");
     }
 
     @Override

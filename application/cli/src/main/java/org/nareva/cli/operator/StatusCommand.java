@@ -1,5 +1,6 @@
 package org.nareva.cli.operator;
 
+import org.nareva.cli.task.TaskCommand;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -84,7 +85,8 @@ final class StatusCommand implements Callable<Integer> {
     status.expiringCertificates().forEach(each -> out.println("Warning: " + each.warning() + "."));
     for (List<List<String>> table :
         List.of(
-            createGroupTable(status),
+            status.tasks().size() > 1 ? TaskCommand.createTable(status.tasks()) : List.<List<String>>of(),
+createGroupTable(status),
             createNodeTable(status),
             createFailureTable(status),
             createRoundTable(status),

@@ -1,5 +1,9 @@
 package org.nareva.cli.records;
 
+import java.util.ArrayList;
+import org.nareva.config.ConfigException;
+import org.nareva.config.Task;
+import org.nareva.site.records.TaskDirectories;
 import com.sun.security.auth.module.UnixSystem;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -86,7 +90,32 @@ final class ImportCommand implements Callable<Integer> {
               : ", which " + Snapshot.SKIPPED_ROWS_NAME + " lists");
     }
     out.println("Snapshot: " + store.getLink());
+    importForTasks(config, input);
     return ExitCode.OK;
+  }
+
+  /** Each task has its own snapshot, of its own columns. */
+  private void importForTasks(NodeConfig config, RecordsInput input) throws IOException {
+    List<String> failures = new ArrayList<>();
+    for (Task task : TaskDirectories.listTasks(config)) {
+      NodeConfig selected = config.selectTask(task);
+      var store = new SnapshotStore(selected);
+      if (selected.getRoster().getSettings().records() == null && selected.getTrainer().isEmpty()) {
+        continue; // The site has left this task, or declines it.
+      }
+      try {
+        boolean sharesSource = selected.getRecords().equals(config.getRecords());
+        var _ = store.importAttended(sharesSource ? input : new RecordsInput.File(store.getSource()), _ -> {});
+        spec.commandLine().getOut().println("Snapshot of task " + task.getId() + ": " + store.getLink());
+      } catch (IOException | ConfigException failure) {
+        // Its previous snapshot may hold withdrawn patients.
+        store.deleteSnapshot();
+        failures.add("task " + task.getId() + " now has no records: " + failure.getMessage());
+      }
+    }
+    if (!failures.isEmpty()) {
+      throw new IllegalArgumentException(String.join("; ", failures));
+    }
   }
 
   private RecordsInput createInput(Path configuredSource) throws IOException {

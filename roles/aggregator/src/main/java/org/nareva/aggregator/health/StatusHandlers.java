@@ -1,5 +1,6 @@
 package org.nareva.aggregator.health;
 
+import org.nareva.aggregator.state.Tasks;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
@@ -88,6 +89,9 @@ public final class StatusHandlers {
     if (isMonitor && request.getIncludeDetails()) {
       StatusDetails details = DetailsReport.createDetails(replica, role, children);
       ReplicaStatus.Builder status = createStatus().toBuilder().setDetails(details);
+      if (replica.tier == Tier.NATIONAL) {
+        status.clearTasks().addAllTasks(Tasks.createStatuses(replica.getState(), replica.getRoster(), /* includesDetails= */ true));
+      }
       adopted
           .getMonitors()
           .forEach(
@@ -115,7 +119,8 @@ public final class StatusHandlers {
         status.setDelayCause("national disks are full or failing");
       }
 
-      status.setUnservedPaidRounds(state.getUnservedPaidRounds());
+      status.addAllTasks(Tasks.createStatuses(state, replica.getRoster(), /* includesDetails= */ false));
+status.setUnservedPaidRounds(state.getUnservedPaidRounds());
       status.putAllStandbyIds(Assignments.getStandbyIds(round));
       status.setReady(status.getReady() && replica.recovery.hasConfirmedTerm());
       if (status.getLeader()) {

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.http;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,6 +35,11 @@ public final class BatchedVersions implements VersionSource, AutoCloseable {
   public SignedVersion getVersion(OptionalLong number) throws InterruptedException {
     return callBatched(
         number.isEmpty() ? latestReads : numberedReads, number, () -> source.getVersion(number));
+  }
+
+  @Override
+  public List<ByteString> listFinalRecords() {
+    return source.listFinalRecords();
   }
 
   @Override

@@ -1,5 +1,10 @@
 package org.nareva.aggregator.http;
 
+import org.nareva.config.Roster;
+import org.nareva.config.Settings;
+import org.nareva.config.Task;
+import org.nareva.documents.TaskIndex;
+import org.nareva.documents.Versions;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -33,14 +38,18 @@ final class VersionJson {
     var output = new ByteArrayOutputStream();
     try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), output)) {
       json.writeStartObject()
-          .writeNumberProperty("version", version.getNumber())
+          .writeNumberProperty("version", Versions.getTaskVersion(version))
           .writeNumberProperty("round", version.getRound())
           .writeStringProperty("hash", computeHexHash(record))
           .writeStringProperty("previous_hash", Hashes.toHex(version.getPreviousHash()))
           .writeNumberProperty("site_count", version.getSiteCount());
+      if (version.hasTask()) {
+        json.writeStringProperty("task", Task.formatName(version.getTask().getId()))
+            .writeNumberProperty("record", version.getNumber());
+      }
       writeOrigin(json, version);
       if (version.getApprovedVersion() > 0) {
-        json.writeNumberProperty("approved_version", version.getApprovedVersion());
+        json.writeNumberProperty("approved_version", Versions.getApprovedTaskVersion(version));
       }
       if (!version.getRiskCalibration().isEmpty()) {
         json.writeStringProperty("risk_calibration", version.getRiskCalibration());
@@ -52,6 +61,32 @@ final class VersionJson {
         json.writeArrayPropertyStart("contributions").writeEndArray();
       }
       json.writeEndObject();
+    }
+    return output.toByteArray();
+  }
+
+  static byte[] describeTasks(TaskIndex index, Roster roster) {
+    var output = new ByteArrayOutputStream();
+    try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), output)) {
+      json.writeStartArray();
+      for (TaskIndex.Entry task : index.listTasks()) {
+        Roster selected = roster.selectTask(task.definition());
+        Settings settings = selected.getSettings();
+        json.writeStartObject()
+            .writeStringProperty("task", Task.formatName(task.id()))
+            .writeStringProperty("kind", selected.getTaskKind().toString())
+            .writeNumberProperty("dimension", settings.dimension())
+            .writeNumberProperty("share", settings.budget().share())
+            .writeNumberProperty("latest_version", task.numbers().size() - 1);
+        if (settings.records() != null) {
+          json.writeStringProperty("label", settings.records().label());
+        }
+        index
+            .findApproval(task.id())
+            .ifPresent(approval -> json.writeNumberProperty("approved_version", Versions.getApprovedTaskVersion(approval)));
+        json.writeEndObject();
+      }
+      json.writeEndArray();
     }
     return output.toByteArray();
   }
@@ -94,16 +129,16 @@ final class VersionJson {
   private static void writeOrigin(JsonGenerator json, Version version) {
     json.writeName("origin");
     switch (version.getOrigin()) {
-      case ORIGIN_UNSPECIFIED -> json.writeString(version.getNumber() == 0 ? "initial" : "round");
+      case ORIGIN_UNSPECIFIED -> json.writeString(Versions.getTaskVersion(version) == 0 ? "initial" : "round");
       case SUPPLIED ->
           json.writeString("supplied").writeStringProperty("operator", version.getOperatorId());
       case REPUBLISHED ->
           json.writeString("republished")
               .writeStringProperty("operator", version.getOperatorId())
-              .writeNumberProperty("republished_version", version.getRepublishedVersion());
+              .writeNumberProperty("republished_version", Versions.getRepublishedTaskVersion(version));
       case RESTORED -> {
         json.writeString("restored")
-            .writeNumberProperty("republished_version", version.getRepublishedVersion())
+            .writeNumberProperty("republished_version", Versions.getRepublishedTaskVersion(version))
             .writeArrayPropertyStart("lost_versions");
         version.getLostVersionsList().forEach(json::writeNumber);
         json.writeEndArray();

@@ -1,5 +1,8 @@
 package org.nareva.aggregator.http;
 
+import org.nareva.protocol.v1.SignedVersion;
+import org.nareva.config.Task;
+import org.nareva.documents.TaskIndex;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -33,7 +36,8 @@ import org.nareva.protocol.v1.Version;
 
 /** The paths under {@code /v1}. A cache must revalidate a numbered version, and store no other. */
 final class VersionRoutes implements AutoCloseable {
-  private static final Pattern PATH = Pattern.compile("/v1/models/([^/]+)(?:/([^/]+))?/?");
+  private static final Pattern PATH =
+      Pattern.compile("/v1/(?:(?<records>records)|(?:tasks/(?<task>[^/]+)/)?models)/(?<version>[^/]+)(?:/(?<file>[^/]+))?/?");
 
   /** After an upgrade, versions are served seconds before each replica has the certificate. */
   private static final Duration CERTIFICATE_TIMEOUT = Duration.ofSeconds(12);
@@ -67,20 +71,24 @@ final class VersionRoutes implements AutoCloseable {
       return responses.getReply(
           Hashes.toHex(Hashes.compute(certificate)), Reply.BINARY, false, () -> certificate);
     }
+    if (path.equals("/v1/tasks")) {
+      TaskIndex index = new TaskVersions(versions).readIndex(versions.getVersion(OptionalLong.empty()));
+      return Reply.ofBytes(Reply.JSON, VersionJson.describeTasks(index, config.getRoster()));
+    }
     Matcher matcher = PATH.matcher(path);
     if (!matcher.matches()) {
-      throw new RefusedException(Reason.NOT_FOUND, "the path must be /v1/models/VERSION[/FILE]");
+      throw new RefusedException(Reason.NOT_FOUND, "the path must be /v1[/tasks/TASK]/models/VERSION[/FILE]");
     }
-    OptionalLong number = resolveVersion(matcher.group(1));
-    boolean isNumbered = Character.isDigit(matcher.group(1).charAt(0));
-    String name = Objects.requireNonNullElse(matcher.group(2), "");
+    Optional<String> taskId = findTaskId(matcher);
+    OptionalLong number = resolveVersion(taskId, matcher.group("version"));
+    boolean isNumbered = Character.isDigit(matcher.group("version").charAt(0));
+    String name = Objects.requireNonNullElse(matcher.group("file"), "");
     // The signatures change with the national keys.
     if (name.equals("signed_record")) {
-      return Reply.ofBytes(Reply.BINARY, versions.getVersion(number).toByteString());
+      return Reply.ofBytes(Reply.BINARY, getVersion(taskId, number).toByteString());
     }
-    Optional<ByteString> local =
-        isNumbered ? versions.findRecord(number.getAsLong()) : Optional.empty();
-    ByteString record = local.isPresent() ? local.get() : versions.getVersion(number).getRecord();
+    Optional<ByteString> local = isNumbered ? findRecord(taskId, number.getAsLong()) : Optional.empty();
+    ByteString record = local.isPresent() ? local.get() : getVersion(taskId, number).getRecord();
     if (isNumbered) {
       // The URL names no federation, and another may later have this address.
       headers.put(HttpHeader.CACHE_CONTROL, "no-cache");
@@ -108,14 +116,34 @@ final class VersionRoutes implements AutoCloseable {
     responses.close();
   }
 
-  private OptionalLong resolveVersion(String name) throws InterruptedException {
+  /** Returns nothing for a path that numbers the records of all tasks. */
+  private static Optional<String> findTaskId(Matcher path) {
+    String name = Objects.requireNonNullElse(path.group("task"), Task.FIRST_NAME);
+    return path.group("records") != null ? Optional.empty() : Optional.of(name.equals(Task.FIRST_NAME) ? Task.FIRST_ID : name);
+  }
+
+  private SignedVersion getVersion(Optional<String> taskId, OptionalLong number) throws InterruptedException {
+    return taskId.isPresent() ? new TaskVersions(versions).getVersion(taskId.get(), number) : versions.getVersion(number);
+  }
+
+  private Optional<ByteString> findRecord(Optional<String> taskId, long number) {
+    if (taskId.isEmpty()) {
+      return versions.findRecord(number);
+    }
+    return versions
+        .findRecord(new TaskVersions(versions).findNumber(taskId.get(), number).orElse(number))
+        .filter(record -> Versions.isTaskVersion(Versions.parse(record), taskId.get(), OptionalLong.of(number)));
+  }
+
+  private OptionalLong resolveVersion(Optional<String> taskId, String name) throws InterruptedException {
     OptionalLong approval = OptionalLong.of(Versions.LATEST_APPROVAL);
     return switch (name) {
       case "latest" -> OptionalLong.empty();
       case "approval" -> approval;
-      case "approved" ->
-          OptionalLong.of(
-              Versions.parse(versions.getVersion(approval).getRecord()).getApprovedVersion());
+      case "approved" -> {
+        Version version = Versions.parse(getVersion(taskId, approval).getRecord());
+        yield OptionalLong.of(taskId.isPresent() ? Versions.getApprovedTaskVersion(version) : version.getApprovedVersion());
+      }
       default -> OptionalLong.of(parseNumber(name));
     };
   }
@@ -161,7 +189,7 @@ final class VersionRoutes implements AutoCloseable {
                     () ->
                         new RefusedException(
                             Reason.NOT_FOUND,
-                            "version " + version.getNumber() + " has no evaluation"))
+                            "version " + Versions.getTaskVersion(version) + " has no evaluation"))
                 .toJson()
                 .getBytes(StandardCharsets.UTF_8);
           }
@@ -199,7 +227,7 @@ final class VersionRoutes implements AutoCloseable {
             () ->
                 new RefusedException(
                     Reason.NOT_FOUND,
-                    "version " + version.getNumber() + " has no file \"" + name + "\""));
+                    "version " + Versions.getTaskVersion(version) + " has no file \"" + name + "\""));
   }
 
   /** Returns the active roster, which has no certificate yet if the timeout passes. */

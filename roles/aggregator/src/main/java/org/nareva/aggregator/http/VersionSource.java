@@ -1,5 +1,6 @@
 package org.nareva.aggregator.http;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -14,6 +15,11 @@ public interface VersionSource {
    * linearizably.
    */
   SignedVersion getVersion(OptionalLong number) throws InterruptedException;
+
+  /** Returns the served records that this replica has, from record 0. */
+  default List<ByteString> listFinalRecords() {
+    return List.of();
+  }
 
   /** Returns record {@code number} if this replica can serve it without a call. */
   default Optional<ByteString> findRecord(long number) {

@@ -99,7 +99,7 @@ public final class NationalRecovery {
             .build();
     replica.commit(
         Commands.createRecovery(RecoveryCommand.newBuilder().setFinish(finish)),
-        RecordChains.getFiles(finish.getRestoredVersion()).stream().map(Blobs::toId).toList());
+        finish.getRestoredVersionsList().stream().flatMap(record -> RecordChains.getFiles(record).stream()).map(Blobs::toId).distinct().toList());
     if (checksFiles) {
       repeatFileCheck(files::checkRound);
     }
@@ -111,7 +111,7 @@ public final class NationalRecovery {
               + " which {} have lost their files; the next round is {}",
           before.getVersionsCount(),
           replica.getState().getVersionsCount(),
-          Rounds.parseVersion(finish.getRestoredVersion()).getLostVersionsCount(),
+          finish.getRestoredVersionsList().stream().mapToInt(record -> Rounds.parseVersion(record).getLostVersionsCount()).sum(),
           Math.max(finish.getUsedRound(), before.getRound().getNumber()) + 1);
     }
     return epoch;

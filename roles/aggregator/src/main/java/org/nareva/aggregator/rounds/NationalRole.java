@@ -1,5 +1,6 @@
 package org.nareva.aggregator.rounds;
 
+import org.nareva.aggregator.state.TaskOpenings;
 import io.grpc.BindableService;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -117,6 +118,8 @@ public final class NationalRole implements TierRole {
   private long lastConfirmedNanos;
 
   private DeliveryOutage deliveryOutage = new DeliveryOutage();
+
+  private volatile TaskOpenings taskOpenings = new TaskOpenings();
 
   /** Null unless the last decision was about a round with a spec. */
   private volatile @Nullable NationalTally tally;
@@ -371,8 +374,7 @@ public final class NationalRole implements TierRole {
             keys.reachesRegion(),
             Assignments.dropStaleReports(round, liveness),
             getOpenedAtNanos(timed),
-            replica.recoveryGrace.adjustPhaseStart(inPhaseSinceNanos),
-            clock);
+            replica.recoveryGrace.adjustPhaseStart(inPhaseSinceNanos), clock, taskOpenings);
     if (!StoragePolicy.isBeforeSpec(round)) {
       nextTally =
           new NationalTally(
@@ -456,6 +458,7 @@ public final class NationalRole implements TierRole {
     tally = null;
     deliveryOutage = new DeliveryOutage();
     availabilities.clear();
+taskOpenings = new TaskOpenings();
   }
 
   @Override

@@ -1,5 +1,9 @@
 package org.nareva.aggregator.rounds;
 
+import org.nareva.aggregator.v1.Open;
+import java.util.OptionalLong;
+import org.nareva.protocol.v1.SignedVersion;
+import org.nareva.documents.Versions;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -66,6 +70,8 @@ public class RegionalRounds implements RoundRole {
 
   /** Below the timeout of the site's own call, which waits for the result. */
   private static final Duration SPEND_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final Duration BASE_TIMEOUT = Duration.ofSeconds(15);
 
   /** These attempts take about 10 s, in which a healthy peer takes over the leadership. */
   private static final int OPENING_FAILURE_LIMIT = 10;
@@ -362,7 +368,7 @@ public class RegionalRounds implements RoundRole {
         national.download(model, writer.getOffset(), writer::write);
       }
       writer.finish();
-      Command open = RegionalPolicy.createOpening(replica.getRound(), getInputs());
+      Command open = addTaskBase(RegionalPolicy.createOpening(replica.getRound(), getInputs()));
       if (open.getRound() == fetch.round()) {
         replica.verifySpecOf(open);
         replica.commit(open, List.of(id));
@@ -375,5 +381,16 @@ public class RegionalRounds implements RoundRole {
       modelLock.unlock();
       replica.applied.stateChanged.raise();
     }
+  }
+
+  /** The national view has the newest record, which may be of another task than the round. */
+  private Command addTaskBase(Command command) throws InterruptedException {
+    Open open = command.getOpen();
+    long number = open.getTask().getBaseNumber();
+    if (!open.hasTask() || Versions.parse(open.getBaseVersion().getRecord()).getNumber() == number) {
+      return command;
+    }
+    SignedVersion base = national.getSignedVersion(OptionalLong.of(number), BASE_TIMEOUT);
+    return command.toBuilder().setOpen(open.toBuilder().setBaseVersion(base)).build();
   }
 }

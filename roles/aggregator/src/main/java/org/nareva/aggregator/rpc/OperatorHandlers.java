@@ -56,7 +56,7 @@ public final class OperatorHandlers {
       replica.commit(Commands.forRound(0).setControl(request).build());
     }
     return ControlReply.newBuilder()
-        .setIsUnwitnessed(request.getSetPaused() && !awaitStoredControls())
+        .setIsUnwitnessed((request.getSetPaused() || request.hasChangeTask()) && !awaitStoredControls())
         .build();
   }
 

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.signing;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -40,6 +41,12 @@ public final class NationalVersions implements VersionSource {
   public SignedVersion getVersion(OptionalLong number) throws InterruptedException {
     boolean selectsApproval = number.equals(OptionalLong.of(Versions.LATEST_APPROVAL));
     return signatures.collectSignatures(selectsApproval ? readApproval() : readRecord(number));
+  }
+
+  @Override
+  public List<ByteString> listFinalRecords() {
+    GroupState state = replica.getState();
+    return state.getVersionsList().subList(0, (int) ServedVersions.getCount(Tier.NATIONAL, state));
   }
 
   private ByteString readApproval() throws InterruptedException {

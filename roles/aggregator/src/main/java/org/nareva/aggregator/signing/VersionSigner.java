@@ -1,5 +1,8 @@
 package org.nareva.aggregator.signing;
 
+import com.google.common.collect.Iterables;
+import java.util.List;
+import org.nareva.aggregator.state.Tasks;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -110,9 +113,12 @@ public final class VersionSigner {
 
   /** Refuses the consequence of a leader's false claim that files are lost. */
   private void requireLoss(GroupState state, Version version) {
-    int firstSkipped = (int) version.getRepublishedVersion() + 1;
-    if (version.getOrigin() == Version.Origin.RESTORED
-        && firstSkipped < version.getNumber()
+    if (version.getOrigin() != Version.Origin.RESTORED) {
+      return;
+    }
+    List<Integer> taskNumbers = Tasks.getIndex(state).getTask(version.getTask().getId()).numbers();
+    int firstSkipped = Iterables.getFirst(Versions.listSkippedNumbers(version, taskNumbers), Integer.MAX_VALUE);
+    if (firstSkipped < version.getNumber()
         && StoredFiles.listVersionFiles(state, firstSkipped).stream()
             .map(Blobs::toId)
             .allMatch(replica.getPayloads()::contains)) {

@@ -1,5 +1,7 @@
 package org.nareva.aggregator.spend;
 
+import org.nareva.aggregator.state.Tasks;
+import org.nareva.protocol.v1.UnrecordedRounds;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -84,6 +86,12 @@ public final class SpendRegistry {
                     .max()
                     .orElse(0))
             .toBuilder();
+    // A task's first record is certified before its first round, so no restore loses a task.
+    for (UnrecordedRounds.Builder rounds : record.getUnrecordedBuilderList()) {
+      rounds.setMaxCost(
+          Math.max(rounds.getMaxCost(), Tasks.getHighestAllowance(state, replica.getRoster(), rounds.getLastRound())));
+    }
+    record.setMaxTaskCost(Tasks.getHighestAllowance(state, replica.getRoster(), Long.MAX_VALUE));
     if (record.getHeadersCount() == 0 && record.getUnrecordedCount() > 0) {
       format1Headers.findHeader(state, replica.getPayloads(), siteId).ifPresent(record::addHeaders);
     }

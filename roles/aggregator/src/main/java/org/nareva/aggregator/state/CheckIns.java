@@ -1,5 +1,6 @@
 package org.nareva.aggregator.state;
 
+import org.nareva.aggregator.v1.Round;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,20 @@ final class CheckIns {
             .mapToLong(entry -> Math.max(0, entry.getValue()))
             .sum();
     return (int) Math.max(0, checkIn.getSiteCount() - decliningCount);
+  }
+
+  /** Returns {@code children} without the check-ins that they made for another task than that of {@code round}. */
+  static Liveness dropOtherTasks(Liveness children, Round round) {
+    if (!round.hasTask()) {
+      return children;
+    }
+    Map<String, ChildReport> reports = new HashMap<>(children.reports());
+    reports.replaceAll(
+        (_, report) ->
+            report.getCheckIn().getSiteCount() > 0 && !report.getCheckIn().getTaskId().equals(round.getTask().getId())
+                ? report.toBuilder().clearCheckIn().build()
+                : report);
+    return new Liveness(reports, children.silentIds(), children.absentIds());
   }
 
   /**

@@ -95,7 +95,11 @@ public final class CheckpointPolicy {
   }
 
   static Controls getControls(GroupState state) {
-    return Controls.newBuilder()
+    Controls.Builder controls = Controls.newBuilder();
+    if (state.hasTaskControls()) {
+      controls.setTasks(state.getTaskControls());
+    }
+    return controls
         .setEpoch(state.getRecovery().getControlEpoch())
         .setRevision(state.getRecovery().getControlRevision())
         .setPauseCause(state.getPauseCause())

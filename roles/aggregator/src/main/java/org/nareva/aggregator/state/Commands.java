@@ -123,6 +123,9 @@ public final class Commands {
             nationalView.getBarredSitesList());
     open.putAllSuspendedSites(nationalView.getSuspendedSitesMap());
     open.setBaseVersion(nationalView.getBaseVersion());
+    if (nationalView.hasTask()) {
+      open.setTask(nationalView.getTask());
+    }
 
     roster.getSites(regionId).forEach(site -> open.addChildren(createChild(site.id(), 1)));
     return forRound(nationalView.getRound()).setOpen(open).build();

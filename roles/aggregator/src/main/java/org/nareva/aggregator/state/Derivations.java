@@ -24,8 +24,11 @@ public final class Derivations {
 
   /** Returns the fields of {@code version} that do not depend on the round's result. */
   public static Version getPosition(Version version) {
-    return Version.newBuilder()
-        .setFormatVersion(version.getFormatVersion())
+    Version.Builder position = Version.newBuilder();
+    if (version.hasTask()) {
+      position.setTask(version.getTask());
+    }
+    return position.setFormatVersion(version.getFormatVersion())
         .setFederation(version.getFederation())
         .setNumber(version.getNumber())
         .setRound(version.getRound())

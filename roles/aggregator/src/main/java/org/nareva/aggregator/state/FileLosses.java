@@ -1,5 +1,6 @@
 package org.nareva.aggregator.state;
 
+import org.nareva.documents.TaskIndex;
 import java.util.function.Predicate;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.protocol.v1.BlobRef;
@@ -27,10 +28,12 @@ public final class FileLosses {
         .sorted()
         .forEachOrdered(loss::addRecentVersions);
     int servedCount = (int) ServedVersions.getCount(Tier.NATIONAL, state);
-    RecordChains.findApproval(state.getVersionsList().subList(0, servedCount))
-        .map(record -> state.getVersions((int) Rounds.parseVersion(record).getApprovedVersion()))
-        .map(Rounds::parseVersion)
+    TaskIndex index = TaskIndex.of(state.getVersionsList().subList(0, servedCount));
+    index.listTasks().stream()
+        .flatMap(task -> index.findApproval(task.id()).stream())
+        .map(approval -> Rounds.parseVersion(state.getVersions((int) approval.getApprovedVersion())))
         .filter(approved -> !isPublished.test(approved.getWeights()))
+        .findFirst()
         .ifPresent(approved -> loss.setApprovedVersion(approved.getNumber()));
     return loss.build();
   }

@@ -1,5 +1,7 @@
 package org.nareva.aggregator.state;
 
+import org.nareva.documents.TaskIndex;
+import org.nareva.documents.Versions;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -51,13 +53,13 @@ public final class FileRetention {
   public static Selection selectFiles(CopyState copies, List<String> regionIds, String regionId) {
     List<ByteString> records = copies.getRecordsList().subList(0, (int) copies.getServedCount());
     Set<BlobRef> storedFiles = Set.copyOf(copies.getFilesList());
+    TaskIndex index = TaskIndex.of(records);
     List<BlobRef> approvedFiles =
-        RecordChains.findApproval(records)
-            .map(record -> records.get((int) Rounds.parseVersion(record).getApprovedVersion()))
-            .map(Rounds::parseVersion)
-            .map(
-                version -> Derivations.getOutputFiles(version.toBuilder().clearAggregate().build()))
-            .orElse(List.of());
+        index.listTasks().stream()
+            .flatMap(task -> index.findApproval(task.id()).stream())
+            .map(approval -> Rounds.parseVersion(records.get((int) approval.getApprovedVersion())))
+            .flatMap(version -> Derivations.getOutputFiles(version.toBuilder().clearAggregate().build()).stream())
+            .toList();
     List<List<BlobRef>> requiredFiles = new ArrayList<>(List.of(approvedFiles));
     List<BlobRef> newestModelFiles = List.of();
     Set<BlobRef> retainedFiles = new HashSet<>(approvedFiles);
@@ -85,7 +87,7 @@ public final class FileRetention {
           isFirstModel
               || modelSize <= MAX_MODEL_SIZE
               || lostNumbers.contains((long) number)
-              || lostNumbers.contains(number - 1L);
+              || lostNumbers.contains((long) Versions.getParentNumber(version));
       (isRetained ? retainedFiles : removableFiles).addAll(storedModelFiles);
     }
     removableFiles.removeAll(retainedFiles);

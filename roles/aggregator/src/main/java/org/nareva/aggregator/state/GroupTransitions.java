@@ -151,10 +151,8 @@ public final class GroupTransitions {
       throw new RefusedException(
           Reason.ROUND_NOT_READY, "training is paused, or the previous round has not ended");
     }
-    if (state.getVersionsCount() > 0
-        && !open.getModel().equals(Versions.getTrainingModel(Rounds.getLatestVersion(state)))) {
-      throw new RefusedException(
-          Reason.ROUND_NOT_READY, "round " + number + " does not start from the latest version");
+    if (state.getVersionsCount() > 0) {
+      Tasks.requireOpening(state, number, open);
     }
     Rosters.requireLast(state, open.getRosterVersion());
     GroupState base = inProgress ? supersedeRound(state, number) : state;
@@ -168,6 +166,12 @@ public final class GroupTransitions {
             .putAllSuspendedSites(open.getSuspendedSitesMap())
             .putAllSuspendedSites(Suspensions.getActive(state, number))
             .addAllBarredSites(open.getBarredSitesList());
+    if (open.hasTask()) {
+      round.setTask(open.getTask());
+    }
+    if (tier == Tier.NATIONAL && open.getTask().hasDefinition()) {
+      base = base.toBuilder().setOtherTaskRoundCount(Tasks.countOtherRounds(base) + 1).build();
+    }
     if (open.hasBaseVersion()) {
       round.setBaseVersion(open.getBaseVersion());
     }
@@ -251,7 +255,7 @@ public final class GroupTransitions {
       GroupState state, long number, ByteString bytes, KeySum keySum) {
     Rounds.requireSealed(state.getRound(), number);
     Version version = Rounds.parseVersion(bytes);
-    if (version.getRound() != number || !Rounds.extendsChain(state, version)) {
+    if (version.getRound() != number || !version.getTask().getId().equals(state.getRound().getTask().getId()) || !Rounds.extendsChain(state, version)) {
       throw new RefusedException(
           Reason.MALFORMED, "version " + version.getNumber() + " does not extend the hash chain");
     }
@@ -289,6 +293,12 @@ public final class GroupTransitions {
     boolean isRegional = state.getVersionsCount() == 0;
     RoundResult.Builder result =
         RoundResult.newBuilder().setRound(round.getNumber()).setVersion(version);
+    if (round.hasTask()) {
+      result
+          .getTaskBuilder()
+          .setId(round.getTask().getId())
+          .setVersion(version == 0 ? 0 : Versions.getTaskVersion(Rounds.getLatestVersion(state)));
+    }
     if (refusal == null) {
       result.setSiteCount(Rounds.countAcceptedSites(state.getRound()));
     } else {

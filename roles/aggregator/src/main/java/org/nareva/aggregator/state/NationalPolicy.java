@@ -1,5 +1,7 @@
 package org.nareva.aggregator.state;
 
+import com.google.common.collect.Lists;
+import org.nareva.documents.TaskIndex;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -46,8 +48,11 @@ public final class NationalPolicy {
       boolean reachesRegion,
       Liveness liveness,
       long openedAtNanos,
-      long inPhaseSinceNanos,
-      PolicyClock clock) {
+      long inPhaseSinceNanos, PolicyClock clock, TaskOpenings taskOpenings) {
+    /** For a leader that has seen no earlier opening. */
+    public Inputs(Roster roster, PaidRounds.@Nullable KeyReport keyReport, boolean reachesRegion, Liveness liveness, long openedAtNanos, long inPhaseSinceNanos, PolicyClock clock) {
+      this(roster, keyReport, reachesRegion, liveness, openedAtNanos, inPhaseSinceNanos, clock, new TaskOpenings());
+    }
     boolean isOpenFor(Duration duration) {
       return clock.hasElapsed(openedAtNanos, duration);
     }
@@ -68,7 +73,7 @@ public final class NationalPolicy {
 
     private Inputs replaceLiveness(Liveness regions) {
       return new Inputs(
-          roster, keyReport, reachesRegion, regions, openedAtNanos, inPhaseSinceNanos, clock);
+          roster, keyReport, reachesRegion, regions, openedAtNanos, inPhaseSinceNanos, clock, taskOpenings);
     }
 
     Schedule getSchedule() {
@@ -88,7 +93,8 @@ public final class NationalPolicy {
     switch (round.getPhase()) {
       case PHASE_OPEN -> {
         actions.add(new Action.CollectKeys(round.getNumber()));
-        command = decideOpenRound(state, inputs.keepReliableCheckIns(state));
+        Inputs current = inputs.replaceLiveness(CheckIns.dropOtherTasks(inputs.liveness(), round));
+command = decideOpenRound(state, current.keepReliableCheckIns(state));
       }
       case PHASE_COLLECTING, PHASE_DEADLINE_PASSED -> {
         actions.add(new Action.ConfirmKeys(round.getNumber()));
@@ -103,10 +109,10 @@ public final class NationalPolicy {
       }
       default -> {
         command = Optional.empty();
-        if (OpeningPolicy.isOpeningDue(
-            state, inputs.roster(), inputs.openedAtNanos(), inputs.clock())) {
+        Optional<String> taskId = OpeningPolicy.findDueTask(state, inputs.roster(), inputs.openedAtNanos(), inputs.taskOpenings(), inputs.clock());
+if (taskId.isPresent()) {
           actions.add(new Action.CollectKeys(getKeyRound(state)));
-          command = Optional.ofNullable(inputs.keyReport()).map(_ -> createOpening(state, inputs));
+          command = Optional.ofNullable(inputs.keyReport()).map(_ -> createOpening(state, taskId.get(), inputs));
         }
       }
     }
@@ -126,14 +132,19 @@ public final class NationalPolicy {
   /**
    * The opening has the spec if the check-ins that were made ahead are complete and still apply.
    */
-  private static Command createOpening(GroupState state, Inputs inputs) {
+  private static Command createOpening(GroupState state, String taskId, Inputs inputs) {
     Command.Builder builder =
         Commands.createNationalOpen(
             getKeyRound(state),
             inputs.roster(),
-            Versions.getTrainingModel(Rounds.getLatestVersion(state)),
+            Versions.getTrainingModel(Tasks.getIndex(state).getLatestVersion(taskId)),
             state.getBarredSitesList())
             .toBuilder();
+    Tasks.createRoundTask(state, taskId)
+        .ifPresent(
+            task ->
+                builder.getOpenBuilder().setTask(task).getTaskBuilder().addAllOpenTaskIds(
+                    Lists.transform(Tasks.listOpenTasks(state, inputs.roster()), TaskIndex.Entry::id)));
     FaultSearchPolicy.completeOpening(
         builder.getOpenBuilder(),
         state,
@@ -146,7 +157,8 @@ public final class NationalPolicy {
     Round round = opened.getRound();
     boolean hasSameTerms =
         (previous.getNumber() == 0 || previous.getRosterVersion() == round.getRosterVersion())
-            && previous.getBarredSitesList().equals(round.getBarredSitesList())
+            && previous.getTask().getId().equals(taskId)
+&& previous.getBarredSitesList().equals(round.getBarredSitesList())
             && previous.getSuspendedSitesMap().equals(round.getSuspendedSitesMap());
     Inputs current = inputs.keepReliableCheckIns(state);
     return hasSameTerms && hasAllCheckIns(round, previous.getNumber(), current)
@@ -214,8 +226,9 @@ public final class NationalPolicy {
       return Optional.of(
           Commands.createRefusal(number, Reason.DEADLINE_MISSED, "no spec by the deadline"));
     }
-    Duration window =
-        schedule.checkInWindow() == null && number > 1
+    // Sites import their records during a task's first round.
+    boolean isTaskNew = round.getTask().getTaskRound() == 1;
+    Duration window = schedule.checkInWindow() == null && number > 1 && !isTaskNew
             ? CHECK_IN_WINDOW
             : schedule.getMaxCheckInWindow();
     return isComplete || inputs.isOpenFor(window)
@@ -243,8 +256,7 @@ public final class NationalPolicy {
     ByteString spec =
         RoundSpec.create(
             inputs.roster(),
-            round.getNumber(),
-            Rounds.getLatestVersion(state),
+            round.getNumber(), round.getTask(), Tasks.getIndex(state).getLatestVersion(round.getTask().getId()),
             keepsCount ? previous.getCheckedIn() : checkedIn,
             keyReport.keys());
     return Optional.of(

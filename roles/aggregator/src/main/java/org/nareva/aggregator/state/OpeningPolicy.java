@@ -1,5 +1,12 @@
 package org.nareva.aggregator.state;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import com.google.common.collect.Iterables;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.config.Task;
+import org.nareva.documents.TaskIndex;
+import org.nareva.protocol.v1.TaskState;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.List;
@@ -20,16 +27,29 @@ public final class OpeningPolicy {
 
   /** Returns why training has finished. A new roster or a resume can start it again. */
   public static Optional<String> findFinishCause(GroupState state, Roster roster) {
-    if (Rounds.isInProgress(state.getRound())) {
+    TaskIndex index = Tasks.getIndex(state);
+    if (Rounds.isInProgress(state.getRound()) || state.getVersionsCount() == 0) {
       return Optional.empty();
     }
-    List<Reason> reasons = getConsecutiveRefusals(state, roster);
+    if (index.listTasks().stream().anyMatch(task -> Tasks.getState(state, roster, task) == TaskState.TASK_RUNNING)) {
+      return Optional.empty();
+    }
+    return findFinishCause(state, roster, index.getTask(Task.FIRST_ID))
+        .filter(_ -> !index.hasSeveralTasks())
+        .or(() -> Optional.of("no task is running; see 'nareva task list'"));
+  }
+
+  static Optional<String> findFinishCause(GroupState state, Roster roster, TaskIndex.Entry task) {
+    Round round = state.getRound();
+    if (Rounds.isInProgress(round) && round.getTask().getId().equals(task.id())) {
+      return Optional.empty();
+    }
+    List<Reason> reasons = getConsecutiveRefusals(state, roster, task.id());
     if (!reasons.isEmpty() && reasons.getFirst() == Reason.BUDGET_EXHAUSTED) {
       return Optional.of("too few sites have privacy budget left");
     }
-    long maxRounds = roster.getSettings().schedule().maxRounds();
-    return maxRounds > 0 && getPreviousRound(state) >= maxRounds
-        ? Optional.of("round " + maxRounds + " was the last that max_rounds allows")
+    return Tasks.hasReachedLimit(state, roster, task)
+        ? Optional.of("round " + roster.getSettings().schedule().maxRounds() + " was the last that max_rounds allows")
         : Optional.empty();
   }
 
@@ -47,21 +67,33 @@ public final class OpeningPolicy {
                     .formatted(state.getUnservedPaidRounds(), periodCount));
   }
 
-  /** Returns whether a round should open, if the previous one did at {@code openedAtNanos}. */
-  static boolean isOpeningDue(
-      GroupState state, Roster roster, long openedAtNanos, PolicyClock clock) {
-    if (!state.getPauseCause().isEmpty()
-        || !PaidRounds.isBaseVersionServed(state)
-        || findFinishCause(state, roster).isPresent()) {
-      return false;
+  /**
+   * Returns the task whose round should open, if the previous round did at {@code openedAtNanos}.
+   * Tasks that are due take turns.
+   */
+  static Optional<String> findDueTask(
+      GroupState state, Roster roster, long openedAtNanos, TaskOpenings openings, PolicyClock clock) {
+    if (!state.getPauseCause().isEmpty() || !PaidRounds.isBaseVersionServed(state)) {
+      return Optional.empty();
     }
+    String previousId = state.getRound().getTask().getId();
+    openings.recordOpening(previousId, openedAtNanos);
+    List<TaskIndex.Entry> tasks = new ArrayList<>(Tasks.getIndex(state).listTasks());
+    Collections.rotate(tasks, -1 - Iterables.indexOf(tasks, task -> task.id().equals(previousId)));
     // A round without a spec cost nothing.
     int periodCount = state.getRound().getSpec().isEmpty() ? 1 : PaidRounds.getPeriodCount(state);
-    Duration interval =
-        Comparators.max(
-            roster.getSettings().schedule().period().multipliedBy(periodCount),
-            computeBackoff(getConsecutiveRefusals(state, roster).size()));
-    return getPreviousRound(state) == 0 || clock.hasElapsed(openedAtNanos, interval);
+    for (TaskIndex.Entry task : tasks) {
+      Duration interval =
+          Comparators.max(
+              roster.selectTask(task.definition()).getSettings().schedule().period().multipliedBy(periodCount),
+              computeBackoff(getConsecutiveRefusals(state, roster, task.id()).size()));
+      if (Tasks.getState(state, roster, task) == TaskState.TASK_RUNNING
+          && (getPreviousRound(state) == 0
+              || openings.findOpening(task).map(nanos -> clock.hasElapsed(nanos, interval)).orElse(true))) {
+        return Optional.of(task.id());
+      }
+    }
+    return Optional.empty();
   }
 
   static long getPreviousRound(GroupState state) {
@@ -69,15 +101,16 @@ public final class OpeningPolicy {
   }
 
   /**
-   * Returns the reasons of the rounds refused since the last version or resume, newest first. There
+   * Returns the reasons of the task's rounds refused since its last version or resume, newest first. There
    * are none until a round has tried {@code roster}.
    */
-  private static List<Reason> getConsecutiveRefusals(GroupState state, Roster roster) {
+  private static List<Reason> getConsecutiveRefusals(GroupState state, Roster roster, String taskId) {
     if (state.getRound().getRosterVersion() != roster.getVersion()) {
       return List.of();
     }
     return state.getRecentRoundsList().reversed().stream()
-        .takeWhile(result -> result.hasRefusal() && result.getRound() > state.getRetryAfterRound())
+        .filter(result -> result.getTask().getId().equals(taskId))
+.takeWhile(result -> result.hasRefusal() && result.getRound() > state.getRetryAfterRound())
         .map(result -> result.getRefusal().getReason())
         .toList();
   }

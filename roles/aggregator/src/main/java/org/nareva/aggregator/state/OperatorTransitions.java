@@ -30,6 +30,9 @@ final class OperatorTransitions {
           next.clearPauseCause();
         }
       }
+      case CHANGE_TASK -> {
+        return Tasks.applyChange(state, request.getChangeTask());
+      }
       case READMIT_SITE ->
           next.removeSuspensions(request.getReadmitSite())
               .clearBarredSites()

@@ -1,5 +1,11 @@
 package org.nareva.aggregator.state;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import org.nareva.config.Task;
+import org.nareva.documents.TaskIndex;
+import org.nareva.protocol.v1.TaskPosition;
+import java.util.TreeMap;
 import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.List;
@@ -44,15 +50,7 @@ public final class RecoveryPolicy {
     boolean isBehind = hasLostEntries || certified.getEpoch() > state.getRecovery().getEpoch();
     if (state.getRecovery().getInProgress()) {
       List<Version> chain = state.getVersionsList().stream().map(Rounds::parseVersion).toList();
-      int baseNumber = chain.size() - 1;
-      // Any replica can compute the model of version 0 again.
-      while (baseNumber > 0 && !RecoveryTransitions.hasFiles(state, baseNumber)) {
-        baseNumber--;
-      }
-      finish.setRestoredVersion(createRestoredVersion(state, chain, baseNumber));
-      if (chain.stream().skip(baseNumber + 1L).anyMatch(each -> !each.getOperatorId().isEmpty())) {
-        finish.setPauseCause("the files of an operator's version were lost in a restore");
-      }
+      addRestoredVersions(finish, state, chain);
       usedRound = chain.stream().mapToLong(Version::getRound).reduce(ownRound, Math::max);
       isBehind = true;
     }
@@ -108,25 +106,48 @@ public final class RecoveryPolicy {
         && (hasOtherSpec || (progress.getDeliveredSummary() && !isAccepted));
   }
 
-  /** Returns the record that lists the newly lost versions, or no bytes if there are none. */
-  private static ByteString createRestoredVersion(
-      GroupState state, List<Version> chain, int baseNumber) {
+  /** Adds a record for each task that has newly lost versions. */
+  private static void addRestoredVersions(FinishRecovery.Builder finish, GroupState state, List<Version> chain) {
+    Map<String, Integer> baseNumbers = new HashMap<>();
     Set<Long> lostNumbers = new TreeSet<>(state.getRecovery().getMissingVersionsList());
-    for (Version version : chain.subList(0, baseNumber + 1)) {
-      version.getLostVersionsList().forEach(lostNumbers::remove);
+    for (int number = 0; number < chain.size(); number++) {
+      // Any replica can compute the model of version 0 again.
+      if (number == 0 || RecoveryTransitions.hasFiles(state, number)) {
+        baseNumbers.put(chain.get(number).getTask().getId(), number);
+      }
     }
-    if (lostNumbers.isEmpty()) {
-      return ByteString.EMPTY;
+    for (Version version : chain) {
+      if (version.getNumber() <= baseNumbers.getOrDefault(version.getTask().getId(), -1)) {
+        version.getLostVersionsList().forEach(lostNumbers::remove);
+      }
     }
-    Version base = chain.get(baseNumber);
+    Map<String, List<Long>> lostNumbersByTask = new TreeMap<>();
+    for (long number : lostNumbers) {
+      Version lost = chain.get((int) number);
+      String id = lost.getTask().getId();
+      // A task that has lost every version gets no record, so the first task's lists them.
+      lostNumbersByTask.computeIfAbsent(baseNumbers.containsKey(id) ? id : Task.FIRST_ID, _ -> new ArrayList<>()).add(number);
+      if (number > baseNumbers.getOrDefault(id, Integer.MAX_VALUE) && !lost.getOperatorId().isEmpty()) {
+        finish.setPauseCause("the files of an operator's version were lost in a restore");
+      }
+    }
+    List<ByteString> records = new ArrayList<>(state.getVersionsList());
+    lostNumbersByTask.forEach(
+        (id, numbers) -> {
+          Version.Builder restored = createRestoredVersion(state, chain.get(baseNumbers.getOrDefault(id, 0)), numbers);
+          records.add(TaskIndex.of(records).appendVersion(restored).build().toByteString());
+          finish.addRestoredVersions(records.getLast());
+        });
+  }
+
+  private static Version.Builder createRestoredVersion(GroupState state, Version base, List<Long> lostNumbers) {
     Version.Builder version =
         Version.newBuilder()
             .setFormatVersion(Versions.FORMAT_VERSION)
             .setFederation(base.getFederation())
-            .setNumber(chain.size())
-            .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
+            .setTask(TaskPosition.newBuilder().setId(base.getTask().getId()))
             .setOrigin(Version.Origin.RESTORED)
-            .setRepublishedVersion(baseNumber)
+            .setRepublishedVersion(base.getNumber())
             .addAllLostVersions(lostNumbers)
             .setRoster(Rosters.getLast(state).getFile())
             .setWeights(base.getWeights())
@@ -138,6 +159,6 @@ public final class RecoveryPolicy {
     if (base.hasTrainingCopy()) {
       version.setTrainingCopy(base.getTrainingCopy());
     }
-    return version.build().toByteString();
+    return version;
   }
 }

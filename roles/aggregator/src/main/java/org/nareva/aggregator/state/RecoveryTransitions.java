@@ -40,11 +40,12 @@ public final class RecoveryTransitions {
     };
   }
 
-  /** Returns {@code after}, with a higher control revision if the pause or the bars changed. */
+  /** Returns {@code after}, with a higher control revision if a pause or the bars changed. */
   static GroupState updateControlRevision(GroupState before, GroupState after) {
     RecoveryState recovery = after.getRecovery();
     return before.getPauseCause().equals(after.getPauseCause())
             && before.getBarredSitesList().equals(after.getBarredSitesList())
+&& before.getTaskControls().equals(after.getTaskControls())
         ? after
         : setRecovery(
             after,
@@ -173,16 +174,16 @@ public final class RecoveryTransitions {
             ? skipForgottenRounds(state, finish.getUsedRound())
             : finish.getIsInterrupted() ? SpendTransitions.recordInterruption(state) : state;
     GroupState.Builder next = adoptControls(skipped, finish.getControls()).toBuilder();
-    if (!finish.getRestoredVersion().isEmpty()) {
+    for (ByteString record : finish.getRestoredVersionsList()) {
       // No operator signs this record, so it must not discard a model that the group has.
-      Version version = Versions.parse(finish.getRestoredVersion());
+      Version version = Versions.parse(record);
       requireCurrent(
           state.getRecovery().getInProgress()
               && !Rounds.isInProgress(skipped.getRound())
-              && Rounds.extendsChain(skipped, version)
+              && Rounds.extendsChain(next.build(), version)
               && version.getLostVersionsList().stream().noneMatch(lost -> hasFiles(state, lost)),
           "the restored version does not follow from the recovered ones");
-      next.addVersions(finish.getRestoredVersion());
+      next.addVersions(record);
     }
     if (state.getRecovery().getInProgress()) {
       next.getRecoveryBuilder().setAdoptedCount(next.getVersionsCount());
@@ -213,6 +214,11 @@ public final class RecoveryTransitions {
                 .setPauseCause(controls.getPauseCause())
                 .clearBarredSites()
                 .addAllBarredSites(controls.getBarredSitesList());
+    if (controls.hasTasks()) {
+      next.setTaskControls(controls.getTasks());
+    } else {
+      next.clearTaskControls();
+    }
     next.getRecoveryBuilder()
         .setControlEpoch(controls.getEpoch())
         .setControlRevision(controls.getRevision());

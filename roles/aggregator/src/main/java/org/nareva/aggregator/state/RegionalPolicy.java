@@ -56,6 +56,10 @@ public final class RegionalPolicy {
       this(roster, regionId, regionId, nationalView, isLate, directive, liveness);
     }
 
+    private Inputs dropOtherTasks(Round round) {
+      return new Inputs(roster, regionId, groupId, nationalView, isLate, directive, CheckIns.dropOtherTasks(liveness, round));
+    }
+
     boolean isReplaced() {
       return !Assignments.getAssigneeId(regionId, nationalView.getAssignment()).equals(groupId);
     }
@@ -65,7 +69,7 @@ public final class RegionalPolicy {
 
   public static Set<Action> decide(Round round, Inputs inputs) {
     Set<Action> actions = new LinkedHashSet<>();
-    for (Action action : decideUnfenced(round, inputs)) {
+    for (Action action : decideUnfenced(round, inputs.dropOtherTasks(round))) {
       actions.add(
           action instanceof Action.Propose(Command command)
               ? new Action.Propose(
@@ -137,7 +141,7 @@ public final class RegionalPolicy {
     var state = GroupTransitions.INITIAL_STATE.toBuilder().setRound(previous).build();
     Command open = builder.build();
     Round opened = GroupTransitions.apply(Tier.REGIONAL, state, open).getRound();
-    return decideSpec(opened, inputs).map(spec -> Commands.attachSpec(open, spec)).orElse(open);
+    return decideSpec(opened, inputs.dropOtherTasks(opened)).map(spec -> Commands.attachSpec(open, spec)).orElse(open);
   }
 
   /** Returns what the region tells the national tier with each heartbeat. */
@@ -148,11 +152,12 @@ public final class RegionalPolicy {
             .filter(site -> isOpen && site.hasRefusal())
             .map(Child::getId)
             .collect(Collectors.toSet());
-    CheckIn.Builder checkIn = CheckIn.newBuilder();
+    CheckIn.Builder checkIn = CheckIn.newBuilder().setTaskId(round.getTask().getId());
+Liveness sites = CheckIns.dropOtherTasks(inputs.liveness(), round);
     boolean isComplete = true;
     for (Member site : inputs.roster().getSites(inputs.regionId())) {
       if (!refusedIds.contains(site.id()) && Rounds.findExclusion(round, site.id()).isEmpty()) {
-        ChildReport report = inputs.liveness().getReport(site.id());
+        ChildReport report = sites.getReport(site.id());
         boolean isWilling = report.getCheckIn().getSiteCount() > 0;
         if (isWilling) {
           CheckIns.addSite(checkIn, report.getCheckIn());

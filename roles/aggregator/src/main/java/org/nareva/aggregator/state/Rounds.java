@@ -41,6 +41,9 @@ public final class Rounds {
             .setRosterVersion(round.getRosterVersion())
             .putAllSuspendedSites(round.getSuspendedSitesMap())
             .addAllBarredSites(round.getBarredSitesList());
+    if (round.hasTask()) {
+      view.setTask(round.getTask());
+    }
     if (round.hasBaseVersion()) {
       view.setBaseVersion(round.getBaseVersion());
     }
@@ -232,8 +235,7 @@ public final class Rounds {
 
   /** Returns whether {@code version} may be the next record of {@code state}. */
   static boolean extendsChain(GroupState state, Version version) {
-    return version.getNumber() == state.getVersionsCount()
-        && version.getPreviousHash().equals(Hashes.compute(state.getVersionsList().getLast()))
+    return Tasks.getIndex(state).isExtendedBy(version)
         && hasCurrentFormatAndRoster(state, version);
   }
 

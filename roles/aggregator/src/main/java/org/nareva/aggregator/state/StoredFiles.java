@@ -1,5 +1,6 @@
 package org.nareva.aggregator.state;
 
+import org.nareva.documents.Versions;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -29,9 +30,9 @@ public final class StoredFiles {
     List<BlobRef> files = listReplayFiles(state.getVersions(number));
     // Format 2 could lose a version's inputs without recording it, and a replay would need them.
     boolean precedesFormat3 = number < state.getMigratedVersionCount();
-    if (precedesFormat3 || !RecoveryTransitions.hasFiles(state, number - 1L)) {
-      files.addAll(
-          Derivations.getDerivedModelFiles(Rounds.parseVersion(state.getVersions(number))));
+    Version version = Rounds.parseVersion(state.getVersions(number));
+    if (precedesFormat3 || !RecoveryTransitions.hasFiles(state, Versions.getParentNumber(version))) {
+      files.addAll(Derivations.getDerivedModelFiles(version));
     }
     return files;
   }
@@ -47,7 +48,7 @@ public final class StoredFiles {
   public static List<BlobRef> listReplayFiles(ByteString record) {
     Version version = Rounds.parseVersion(record);
     List<BlobRef> files = listUnderivedFiles(record);
-    if (version.hasPackedAggregate() && version.getNumber() % getCheckpointInterval(version) == 0) {
+    if (version.hasPackedAggregate() && Versions.getTaskVersion(version) % getCheckpointInterval(version) == 0) {
       files.add(version.getOptimizerState());
       if (version.hasDelta()) {
         files.add(version.getWeights());

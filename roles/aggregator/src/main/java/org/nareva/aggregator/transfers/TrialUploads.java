@@ -39,7 +39,7 @@ final class TrialUploads {
   private PayloadWriter openWriter(String childId, BlobRef content) throws IOException {
     Roster roster = replica.getRoster();
     int siteCount = replica.tier == Tier.NATIONAL ? roster.getSites(childId).size() : 1;
-    long limit = PayloadSizes.computeLimit(roster.getSettings().dimension(), siteCount);
+    long limit = PayloadSizes.computeLimit(roster.getSettings().getMaxTaskDimension(), siteCount);
     if (content.getSize() > limit) {
       throw new RefusedException(
           Reason.MALFORMED,

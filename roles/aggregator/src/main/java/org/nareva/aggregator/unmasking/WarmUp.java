@@ -110,7 +110,7 @@ public final class WarmUp {
     int[] total = new int[spec.getPaddedLength()]; // The weights stay sparse, with a training copy.
     var step =
         ServerStep.createUnweighted(
-            replica.getRoster().getSettings(),
+            spec.getRoster().getSettings(),
             spec.getCalibration(),
             total,
             siteCount,

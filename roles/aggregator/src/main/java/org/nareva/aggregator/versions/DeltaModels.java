@@ -1,5 +1,7 @@
 package org.nareva.aggregator.versions;
 
+import org.nareva.aggregator.state.Tasks;
+import org.nareva.documents.Versions;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -68,20 +70,20 @@ final class DeltaModels {
   /** Verifies the latest version's files once in each round, before its step needs them. */
   synchronized void prepareStep(GroupState state) throws IOException {
     if (verifiedRound != state.getRound().getNumber()) {
-      pinModel(leaseModel(state, state.getVersionsCount() - 1));
+      pinModel(leaseModel(state, Tasks.getBaseNumber(state)));
       verifiedRound = state.getRound().getNumber();
     }
   }
 
-  /** Returns the model fields of version {@code number}, whose files are then cached. */
-  synchronized Version deriveModel(GroupState state, int number, RoundInputs inputs)
+  /** Returns the model fields of the version after {@code parentNumber}, whose files are then cached. */
+  synchronized Version deriveModel(GroupState state, int parentNumber, RoundInputs inputs)
       throws IOException {
-    Version previous = Rounds.parseVersion(state.getVersions(number - 1));
+    Version previous = Rounds.parseVersion(state.getVersions(parentNumber));
     Model base = pinned;
     if (base == null
         || !listFiles(base.version()).equals(listFiles(previous))
         || !base.isUnmodified()) {
-      base = leaseModel(state, number - 1);
+      base = leaseModel(state, parentNumber);
       pinModel(base);
     }
     Model next = applyStep(previous, base, inputs);
@@ -92,7 +94,7 @@ final class DeltaModels {
   /** Replays {@code version}, and writes its weights, optimizer state or delta. */
   void copyFile(GroupState state, Version version, BlobRef file, OutputStream output)
       throws IOException {
-    try (Model base = leaseModel(state, (int) version.getNumber() - 1);
+    try (Model base = leaseModel(state, Versions.getParentNumber(version));
         Model model = replayStep(base, version)) {
       Files.copy(model.leases().get(listFiles(version).indexOf(file)).path(), output);
     }
@@ -119,7 +121,7 @@ final class DeltaModels {
   /** Returns the nearest model, and adds the versions after it to {@code steps}. */
   private Model leaseBase(GroupState state, int lastNumber, Deque<Version> steps)
       throws IOException {
-    for (int number = lastNumber; ; number--) {
+    for (int number = lastNumber; ; number = Versions.getParentNumber(steps.getFirst())) {
       Version version = Rounds.parseVersion(state.getVersions(number));
       boolean hasFiles = RecoveryTransitions.hasFiles(state, number);
       boolean isBase = hasFiles && !(version.hasPackedAggregate() && version.hasDelta());

@@ -1,5 +1,7 @@
 package org.nareva.aggregator.versions;
 
+import org.nareva.documents.TaskIndex;
+import org.nareva.aggregator.state.Tasks;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -93,7 +95,7 @@ public final class DerivationScheduler implements AutoCloseable {
     if (round.getPhase() == Phase.PHASE_SEALED) {
       deriver.parseManifest(Rounds.createManifest(round), replica.getRoster());
     } else {
-      int latestNumber = state.getVersionsCount() - 1;
+      int latestNumber = Tasks.getBaseNumber(state);
       boolean isOnHeap = deriver.derivedFiles.prepareStep(state);
       warmUp.startOnce(isOnHeap ? () -> deriver.derivedFiles.readState(state, latestNumber) : null);
     }
@@ -110,6 +112,9 @@ public final class DerivationScheduler implements AutoCloseable {
     CachedFiles cache = deriver.derivedFiles.cache;
     List<BlobRef> retainedFiles = new ArrayList<>(files);
     retainedFiles.add(Rounds.parseVersion(state.getVersions(count - 2)).getWeights());
+    for (TaskIndex.Entry task : Tasks.listOpenTasks(state, replica.getRoster())) {
+      retainedFiles.addAll(Derivations.getDerivedModelFiles(Rounds.parseVersion(state.getVersions(task.getLatestNumber()))));
+    }
     state.getVersionsList().subList(Math.max(0, count - RETAINED_DELTA_COUNT), count).stream()
         .map(Rounds::parseVersion)
         .filter(Version::hasDelta)

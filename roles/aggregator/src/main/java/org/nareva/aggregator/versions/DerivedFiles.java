@@ -1,5 +1,8 @@
 package org.nareva.aggregator.versions;
 
+import org.nareva.config.Task;
+import org.nareva.aggregator.state.Tasks;
+import org.nareva.documents.Versions;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
@@ -77,8 +80,8 @@ final class DerivedFiles {
    * @return whether that step is on the heap
    */
   boolean prepareStep(GroupState state) throws IOException {
-    int number = state.getVersionsCount() - 1;
-    Settings settings = replica.getRoster().getSettings();
+    int number = Tasks.getBaseNumber(state);
+    Settings settings = replica.getRoster().selectTask(state.getRound().getTask().getDefinition()).getSettings();
     if (producesDelta(state, number, settings, RoundSpec.selectMechanism(settings))) {
       deltaModels.prepareStep(state);
       return false;
@@ -92,14 +95,14 @@ final class DerivedFiles {
    */
   void deriveModel(GroupState state, RoundInputs inputs, Version.Builder version)
       throws IOException, InterruptedException {
-    int number = (int) version.getNumber();
+    int parentNumber = Versions.getParentNumber(version);
     int mechanism = inputs.manifest().getSpec().getMessage().getMechanism();
-    if (producesDelta(state, number - 1, inputs.roster().getSettings(), mechanism)) {
-      version.mergeFrom(deltaModels.deriveModel(state, number, inputs));
+    if (producesDelta(state, parentNumber, inputs.roster().getSettings(), mechanism)) {
+      version.mergeFrom(deltaModels.deriveModel(state, parentNumber, inputs));
       return;
     }
     var model = new VersionFiles();
-    model.addModel(inputs.applyStep(takeState(state, number - 1)), version);
+    model.addModel(inputs.applyStep(takeState(state, parentNumber)), version);
     model
         .awaitHashes(version)
         .forEach((file, content) -> cache.startStore(file, content, VersionFiles.THREADS));
@@ -160,7 +163,7 @@ final class DerivedFiles {
       inputs.writeAggregate(output);
       return;
     }
-    Checkpoint checkpoint = inputs.applyStep(readState(state, (int) version.getNumber() - 1));
+    Checkpoint checkpoint = inputs.applyStep(readState(state, Versions.getParentNumber(version)));
     if (file.equals(version.getOptimizerState())) {
       Safetensors.writeFloats(output, checkpoint.optimizerState());
       return;
@@ -181,9 +184,9 @@ final class DerivedFiles {
   private boolean tryCopyUnthresholded(
       GroupState state, Version version, BlobRef file, OutputStream output) throws IOException {
     Deque<Version> steps = new ArrayDeque<>(List.of(version));
-    FileLease current = findBase(state, (int) version.getNumber() - 1, steps);
+    FileLease current = findBase(state, Versions.getParentNumber(version), steps);
     try {
-      if (!SuppliedModel.usesDeltas(replica.getRoster().getSettings())
+      if (!version.getTask().getId().equals(Task.FIRST_ID) || !SuppliedModel.usesDeltas(replica.getRoster().getSettings())
           || !ServerOptimizer.isUnthresholded(TensorFile.readInfo(current.path()))) {
         return false;
       }
@@ -267,7 +270,7 @@ final class DerivedFiles {
   /** Returns the nearest optimizer state, and adds the versions after it to {@code steps}. */
   private FileLease findBase(GroupState state, int lastNumber, Deque<Version> steps)
       throws IOException {
-    for (int number = lastNumber; ; number--) {
+    for (int number = lastNumber; ; number = Versions.getParentNumber(steps.getFirst())) {
       Version version = Rounds.parseVersion(state.getVersions(number));
       Optional<FileLease> copy = findLocalCopy(version.getOptimizerState());
       if (copy.isPresent()) {

@@ -1,5 +1,10 @@
 package org.nareva.aggregator.versions;
 
+import org.nareva.config.Settings;
+import org.nareva.config.Task;
+import org.nareva.documents.TaskDefinitions;
+import org.nareva.protocol.v1.TaskPosition;
+import org.nareva.aggregator.state.Tasks;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,7 +55,7 @@ public final class ModelPublisher {
 
   private final LocalReplica replica;
   private final Certifier certifier;
-  private final VersionWriter versionWriter;
+  
   private final VersionDeriver deriver;
   private final AtomicInteger runningSaveCount = new AtomicInteger();
   private volatile long leaseEndNanos = System.nanoTime();
@@ -59,7 +64,7 @@ public final class ModelPublisher {
     this.replica = replica;
     this.certifier = certifier;
     this.deriver = deriver;
-    versionWriter = new VersionWriter(replica);
+    
   }
 
   /** Returns whether an operator is waiting for the interval between two rounds. */
@@ -152,10 +157,12 @@ public final class ModelPublisher {
         throws IOException, InterruptedException {
       runningSaveCount.incrementAndGet();
       try {
+        VersionWriter versionWriter = createWriter(state, request);
         Version.Builder version =
-            request.hasFile()
-                ? prepareSupplied(state, request, Objects.requireNonNull(file))
-                : prepareRepublished(state, request);
+            request.hasRepublishedVersion()
+                ? prepareRepublished(state, request, versionWriter)
+                : prepareSupplied(state, request, file, versionWriter);
+        version.getTaskBuilder().setId(request.getTaskId());
         versionWriter.savePublished(
             state,
             version
@@ -173,13 +180,14 @@ public final class ModelPublisher {
 
   private PublishRequest validateRequest(PublishRequest request) {
     if (request.getRequestId().size() != Versions.REQUEST_ID_SIZE
-        || !(request.hasFile() || request.hasRepublishedVersion())) {
+        || !(request.hasFile() || request.hasRepublishedVersion() != request.hasTaskDefinition())) {
       throw new RefusedException(
           Reason.MALFORMED,
           "the request needs a source and a request_id of " + Versions.REQUEST_ID_SIZE + " bytes");
     }
     long size = request.getFile().getSize();
-    long maxSize = Safetensors.computeMaxSize(getDimension(), Float.BYTES);
+    int dimension = createWriter(replica.getState(), request).getTaskRoster().getSettings().dimension();
+    long maxSize = Safetensors.computeMaxSize(dimension, Float.BYTES);
     if (request.hasFile() && (size < 1 || size > maxSize)) {
       throw new RefusedException(
           Reason.INVALID_MODEL, "the file has %d bytes, expected 1 to %d".formatted(size, maxSize));
@@ -208,32 +216,56 @@ public final class ModelPublisher {
       throw new RefusedException(
           Reason.NOT_FOUND, "version " + number + " does not exist, or has lost its files");
     }
-    if (request.getRepublishedVersion() != state.getVersionsCount() - 1L) {
+    if (request.getRepublishedVersion() != Tasks.getIndex(state).getTask(request.getTaskId()).getLatestNumber()) {
       throw new RefusedException(
           Reason.ROUND_CLOSED, "an approval must republish the latest version");
     }
   }
 
-  private Version.Builder prepareSupplied(GroupState state, PublishRequest request, Path file)
+  private VersionWriter createWriter(GroupState state, PublishRequest request) {
+    if (request.hasTaskDefinition()) {
+      var _ = TaskDefinitions.verifyAddition(createInitialPosition(request), replica.getRoster());
+      return new VersionWriter(replica, request.getTaskDefinition());
+    }
+    return request.getTaskId().equals(Task.FIRST_ID)
+        ? new VersionWriter(replica)
+        : new VersionWriter(replica, Tasks.getIndex(state).getTask(request.getTaskId()).definition());
+  }
+
+  private static TaskPosition createInitialPosition(PublishRequest request) {
+    return TaskPosition.newBuilder().setId(request.getTaskId()).setDefinition(request.getTaskDefinition()).build();
+  }
+
+  private Version.Builder prepareSupplied(
+      GroupState state, PublishRequest request, @Nullable Path file, VersionWriter versionWriter)
+      throws IOException, InterruptedException {
+    if (file != null) {
+      checkSupplied(state, request, file, versionWriter.getTaskRoster().getSettings());
+    }
+    return request.hasTaskDefinition()
+        ? versionWriter.putTaskInitial(file).setTask(createInitialPosition(request))
+        : versionWriter.putSupplied(Objects.requireNonNull(file)).setOrigin(Version.Origin.SUPPLIED);
+  }
+
+  private void checkSupplied(GroupState state, PublishRequest request, Path file, Settings settings)
       throws IOException, InterruptedException {
     if (!Blobs.toRef(BlobId.compute(file)).equals(request.getFile())) {
       throw new RefusedException(Reason.HASH_MISMATCH, "the file does not have the request's hash");
     }
     try (TensorFile model = TensorFile.open(file)) {
       model.requireFinite();
-      replica.getRoster().getSettings().requirePublishable(model);
+      settings.requirePublishable(model);
     } catch (InvalidTensorFileException e) {
       throw new RefusedException(Reason.INVALID_MODEL, String.valueOf(e.getMessage()));
     }
-    checkLayout(state, request, TensorFile.readInfo(file));
-    return versionWriter.putSupplied(file).setOrigin(Version.Origin.SUPPLIED);
+    checkLayout(state, request, TensorFile.readInfo(file), settings.dimension());
   }
 
-  private Version.Builder prepareRepublished(GroupState state, PublishRequest request)
+  private Version.Builder prepareRepublished(GroupState state, PublishRequest request, VersionWriter versionWriter)
       throws IOException, InterruptedException {
     Version earlier = Rounds.parseVersion(state.getVersions((int) request.getRepublishedVersion()));
     TensorInfo weights = TensorFile.readInfo(obtainFile(earlier.getWeights()));
-    checkLayout(state, request, weights);
+    checkLayout(state, request, weights, versionWriter.getTaskRoster().getSettings().dimension());
     // Repairs this replica's copy, from which the others get theirs if they lack one.
     var _ = obtainFile(earlier.getOptimizerState());
     Version.Builder version = versionWriter.createVersion();
@@ -254,20 +286,20 @@ public final class ModelPublisher {
   }
 
   /** Sites decline a layout that their trainers do not expect, which stops training. */
-  private void checkLayout(GroupState state, PublishRequest request, TensorInfo model)
+  private void checkLayout(GroupState state, PublishRequest request, TensorInfo model, int dimension)
       throws IOException, InterruptedException {
     TensorLayout layout = model.layout();
-    if (layout.getValueCount() != getDimension()) {
+    if (layout.getValueCount() != dimension) {
       throw new RefusedException(
           Reason.INVALID_MODEL,
           "the model has %d values, but the federation's dimension is %d"
-              .formatted(layout.getValueCount(), getDimension()));
+              .formatted(layout.getValueCount(), dimension));
     }
-    if (request.getAllowNewLayout()) {
+    if (request.getAllowNewLayout() || request.hasTaskDefinition()) {
       return;
     }
     Optional<String> difference =
-        findLayoutChange(obtainFile(Rounds.getLatestVersion(state).getWeights()), model);
+        findLayoutChange(obtainFile(Tasks.getIndex(state).getLatestVersion(request.getTaskId()).getWeights()), model);
     if (difference.isPresent()) {
       throw new RefusedException(
           Reason.INVALID_MODEL,
@@ -306,7 +338,5 @@ public final class ModelPublisher {
     return replica.getPayloads().getVerified(id);
   }
 
-  private int getDimension() {
-    return replica.getRoster().getSettings().dimension();
-  }
+  
 }

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.versions;
 
+import org.nareva.documents.Versions;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -78,7 +79,7 @@ record RegionalOrigin(LocalReplica replica, GroupClient national, Supplier<ByteS
     }
     Optional<FileLease> previous =
         cache.findUnverifiedFile(
-            Rounds.parseVersion(records.get((int) version.getNumber() - 1)).getWeights());
+            Rounds.parseVersion(records.get(Versions.getParentNumber(version))).getWeights());
     if (previous.isEmpty()) {
       return false;
     }

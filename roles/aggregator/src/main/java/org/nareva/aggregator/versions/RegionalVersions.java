@@ -41,6 +41,11 @@ public final class RegionalVersions implements VersionSource {
   }
 
   @Override
+  public List<ByteString> listFinalRecords() {
+    return RegionalRecords.listFinalRecords(replica.getState());
+  }
+
+  @Override
   public Optional<ByteString> findRecord(long number) {
     List<ByteString> records = RegionalRecords.listFinalRecords(replica.getState());
     return number < records.size()

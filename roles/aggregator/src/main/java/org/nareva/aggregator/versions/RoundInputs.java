@@ -25,6 +25,9 @@ import org.nareva.tensors.Safetensors;
 
 /** What determines a round's version, apart from the previous optimizer state. */
 record RoundInputs(Roster roster, RoundManifest manifest, IntSource aggregate) {
+  RoundInputs {
+    roster = manifest.getSpec().getRoster(); // It has the settings of the round's task.
+  }
   /** By hash. Verifying a roster takes longer than a step of a replay. */
   private static final ResultCache<BlobRef, Roster> OLDER_ROSTERS = new ResultCache<>(2);
 

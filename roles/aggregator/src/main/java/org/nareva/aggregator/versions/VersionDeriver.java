@@ -1,5 +1,7 @@
 package org.nareva.aggregator.versions;
 
+import org.nareva.protocol.v1.TaskPosition;
+import org.nareva.aggregator.state.Tasks;
 import static org.nareva.aggregator.versions.VersionFiles.THREADS;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -118,12 +120,13 @@ public final class VersionDeriver {
   public Version deriveVersion(GroupState state, KeySum keySum, @Nullable Unmasked unmasked)
       throws IOException {
     Version position =
-        new VersionWriter(replica)
-            .createVersion()
-            .setRoster(Rosters.getActive(state).getFile())
-            .setNumber(state.getVersionsCount())
-            .setRound(state.getRound().getNumber())
-            .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
+        Tasks.getIndex(state)
+            .appendVersion(
+                new VersionWriter(replica)
+                    .createVersion()
+                    .setRoster(Rosters.getActive(state).getFile())
+                    .setRound(state.getRound().getNumber())
+                    .setTask(TaskPosition.newBuilder().setId(state.getRound().getTask().getId())))
             .build();
     return derivations
         .getOrCompute(

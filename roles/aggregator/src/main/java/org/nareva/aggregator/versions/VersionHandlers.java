@@ -1,5 +1,7 @@
 package org.nareva.aggregator.versions;
 
+import org.nareva.protocol.v1.SignedVersion;
+import org.nareva.aggregator.http.TaskVersions;
 import java.util.OptionalLong;
 import org.nareva.aggregator.http.VersionSource;
 import org.nareva.aggregator.rpc.Authorizer;
@@ -29,7 +31,8 @@ public final class VersionHandlers {
     authorizer.requireReader();
     OptionalLong number =
         request.hasNumber() ? OptionalLong.of(request.getNumber()) : OptionalLong.empty();
-    return VersionReply.newBuilder().setVersion(versions.getVersion(number)).build();
+    SignedVersion version = request.hasTaskId() ? new TaskVersions(versions).getVersion(request.getTaskId(), number) : versions.getVersion(number);
+    return VersionReply.newBuilder().setVersion(version).build();
   }
 
   private VersionChain getVersionChain(ChainRequest request) throws InterruptedException {

@@ -1,5 +1,8 @@
 package org.nareva.aggregator.versions;
 
+import org.jspecify.annotations.Nullable;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.aggregator.state.Tasks;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -45,9 +48,27 @@ import org.nareva.tensors.TensorFile;
 public final class VersionWriter {
 
   private final LocalReplica replica;
+  private final Signed taskDefinition;
 
   public VersionWriter(LocalReplica replica) {
+    this(replica, Signed.getDefaultInstance());
+  }
+
+  /** Creates a writer whose supplied and initial models are those of the given task. */
+  VersionWriter(LocalReplica replica, Signed taskDefinition) {
     this.replica = replica;
+    this.taskDefinition = taskDefinition;
+  }
+
+  Roster getTaskRoster() {
+    return replica.getRoster().selectTask(taskDefinition);
+  }
+
+  /** Stores version 0 of the task. {@code model} is null if the definition names none. */
+  Version.Builder putTaskInitial(@Nullable Path model) throws IOException, InterruptedException {
+    return model == null
+        ? putModel(getTaskRoster().getSettings().createBuiltInModel(), /* isDescribed= */ true)
+        : putSupplied(model, /* isDescribed= */ true, usesDeltas());
   }
 
   /** Stores the model files of version 0 again, as its record {@code initial} has them. */
@@ -112,7 +133,7 @@ public final class VersionWriter {
               unmasked.aggregate().getValue(spec.getCalibration().dimension()),
               version.getSiteCount(),
               spec.getCalibration(),
-              roster.getSettings().budget()));
+              spec.getRoster().getSettings().budget()));
     }
     replica.commit(save.build());
   }
@@ -129,11 +150,7 @@ public final class VersionWriter {
   /** Commits an operator's version after the latest version of {@code state}. */
   public void savePublished(GroupState state, Version.Builder model)
       throws IOException, InterruptedException {
-    Version version =
-        model
-            .setNumber(state.getVersionsCount())
-            .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
-            .build();
+    Version version = Tasks.getIndex(state).appendVersion(model).build();
     // A committed record that no majority signs would make the latest version unreadable.
     RecordValidator.create(replica).validateRecord(state, version);
     commitVersion(Commands.forRound(0).setPublishModel(version.toByteString()).build(), version);
@@ -163,11 +180,11 @@ public final class VersionWriter {
   }
 
   private boolean usesDeltas() {
-    return SuppliedModel.usesDeltas(replica.getRoster().getSettings());
+    return SuppliedModel.usesDeltas(getTaskRoster().getSettings());
   }
 
   private ModelDescription describeAsPublic() {
-    return ModelDescriptions.create(replica.getRoster(), Privacy.PUBLIC);
+    return ModelDescriptions.create(getTaskRoster(), Privacy.PUBLIC);
   }
 
   Version.Builder createVersion() {

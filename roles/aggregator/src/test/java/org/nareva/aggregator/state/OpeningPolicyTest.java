@@ -108,7 +108,6 @@ class OpeningPolicyTest {
   }
 
   private boolean opensRound(Duration sinceOpening) {
-    return OpeningPolicy.isOpeningDue(
-        national.state, roster, 0, new PolicyClock(sinceOpening.toNanos()));
+    return OpeningPolicy.findDueTask(national.state, roster, 0, new TaskOpenings(), new PolicyClock(sinceOpening.toNanos())).isPresent();
   }
 }

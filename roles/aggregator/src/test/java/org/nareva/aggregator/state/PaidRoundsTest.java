@@ -107,11 +107,7 @@ class PaidRoundsTest {
     return IntStream.rangeClosed(1, 100)
         .filter(
             count ->
-                OpeningPolicy.isOpeningDue(
-                    national.state,
-                    roster,
-                    0,
-                    new PolicyClock(Schedule.DEFAULT.period().toNanos() * count)))
+                OpeningPolicy.findDueTask(national.state, roster, 0, new TaskOpenings(), new PolicyClock(Schedule.DEFAULT.period().toNanos() * count)).isPresent())
         .findFirst();
   }
 }

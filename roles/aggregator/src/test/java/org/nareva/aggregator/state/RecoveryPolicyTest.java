@@ -130,7 +130,7 @@ class RecoveryPolicyTest {
 
     assertThat(group.state.getVersionsList()).isEqualTo(chain).isEqualTo(copies.getRecordsList());
     FinishRecovery.Builder finish = planFinish(NO_CHECKPOINT, 0);
-    Version restored = Rounds.parseVersion(finish.getRestoredVersion());
+    Version restored = Rounds.parseVersion(finish.getRestoredVersions(0));
     assertThat(finish.getUsedRound()).isEqualTo(4999);
     assertThat(restored.getNumber()).isEqualTo(5000);
     assertThat(restored.getRepublishedVersion()).isEqualTo(4998);

@@ -17,8 +17,8 @@ public record LedgerState(
     @Nullable LedgerEntry lastEntry,
     long closedRound,
     @Nullable SpendDoubt lastDoubt,
-    int undeliveredCount) {
-  public static final LedgerState EMPTY = new LedgerState(0, null, 0, null, 0);
+    int undeliveredCount, TaskSpends taskSpends) {
+  public static final LedgerState EMPTY = new LedgerState(0, null, 0, null, 0, TaskSpends.EMPTY);
 
   /** Returns the highest round with a release, or 0. */
   public long getLastRound() {
@@ -77,14 +77,14 @@ public record LedgerState(
         header.getRound() >= getLastRound() ? entry : lastEntry,
         closedRound,
         lastDoubt,
-        entry.receipt() != null ? 0 : undeliveredCount + (isNewRelease ? 1 : 0));
+        entry.receipt() != null ? 0 : undeliveredCount + (isNewRelease ? 1 : 0), taskSpends.withEntry(entry, totalSpent));
   }
 
   public LedgerState withClosedRound(long round) {
-    return new LedgerState(totalSpent, lastEntry, round, lastDoubt, undeliveredCount);
+    return new LedgerState(totalSpent, lastEntry, round, lastDoubt, undeliveredCount, taskSpends);
   }
 
   public LedgerState withDoubt(SpendDoubt doubt) {
-    return new LedgerState(totalSpent, lastEntry, closedRound, doubt, undeliveredCount);
+    return new LedgerState(totalSpent, lastEntry, closedRound, doubt, undeliveredCount, taskSpends);
   }
 }

@@ -68,7 +68,7 @@ public class SnapshotStore {
 
   public SnapshotStore(NodeConfig config) {
     this.config = config;
-    root = config.getDataDirectory().toAbsolutePath().resolve("records");
+    root = config.getTaskDirectory().toAbsolutePath().resolve("records");
   }
 
   public static Preview createPreview(NodeConfig config) {
@@ -133,13 +133,36 @@ public class SnapshotStore {
     }
   }
 
+  /** Deletes the snapshot, so that a running site declines until it has another. */
+  public void deleteSnapshot() throws IOException {
+    try (var _ = lockStore()) {
+      Files.deleteIfExists(getLink());
+      deleteUnlinkedSnapshots();
+    }
+  }
+
   Snapshot importUnattended() throws IOException {
     try (var _ = lockStore()) {
       // A person's import may have held the lock.
       Optional<Snapshot> snapshot = findReusableSnapshot();
-      return snapshot.isPresent()
-          ? snapshot.get()
-          : publishSnapshot(getInput(), ReadMode.UNATTENDED, _ -> {}).snapshot();
+      if (snapshot.isPresent()) {
+        return snapshot.get();
+      }
+      requireCurrentSource();
+      return publishSnapshot(getInput(), ReadMode.UNATTENDED, _ -> {}).snapshot();
+    }
+  }
+
+  /** The export that a task shares with the first may be half-written, or older than a person's import. */
+  private void requireCurrentSource() throws IOException {
+    NodeConfig firstConfig = config.selectFirstTask();
+    if (config.getRoster().findTask().isEmpty() || !config.getRecords().equals(firstConfig.getRecords())) {
+      return;
+    }
+    var first = new SnapshotStore(firstConfig);
+    Snapshot snapshot = first.findReusableSnapshot().orElse(null);
+    if (snapshot != null && !(first.isCurrent(snapshot) && snapshot.manifest().source().equals(getInput().getName()))) {
+      throw new IOException("the site's current records are not those of " + getSource() + "; run 'nareva records import'");
     }
   }
 

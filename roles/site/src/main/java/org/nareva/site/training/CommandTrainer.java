@@ -66,7 +66,7 @@ public final class CommandTrainer implements StreamingTrainer {
       throws IOException {
     this.node = node;
     this.config = config;
-    directory = node.getDataDirectory().resolve(DIRECTORY_NAME);
+    directory = node.getTaskDirectory().resolve(DIRECTORY_NAME);
     DurableFiles.createDirectories(directory); // This can create the ledger's directory too.
     TrainerSandbox.requireSeparateRecords(node, config);
     snapshot = store.hasSource() ? Optional.of(store.openSnapshot()) : Optional.empty();
@@ -217,12 +217,12 @@ public final class CommandTrainer implements StreamingTrainer {
   public static void probeDirectory(NodeConfig node) throws IOException {
     if (node.getTrainer().isPresent()) {
       SiteStorage.probeSubdirectory(
-          node.getDataDirectory().resolve(DIRECTORY_NAME), /* syncsFile= */ false);
+          node.getTaskDirectory().resolve(DIRECTORY_NAME), /* syncsFile= */ false);
     }
   }
 
   static Path getLogFile(NodeConfig node, long round) {
-    return node.getDataDirectory()
+    return node.getTaskDirectory()
         .resolve(DIRECTORY_NAME)
         .resolve(round == TrainerTrial.ROUND ? "trial.log" : "round.log");
   }

@@ -1,5 +1,7 @@
 package org.nareva.client.status;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.nareva.config.Task;
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
@@ -55,8 +57,7 @@ public record FederationStatus(
     List<Failure> failures,
     List<Certificate> expiringCertificates,
     List<Problem> problems,
-    Timeline timeline,
-    List<SiteStatus> sites) {
+    Timeline timeline, List<SiteStatus> sites, List<TaskSummary> tasks) {
 
   /**
    * The round's fields are the leader's, or else those of the replica that has applied most. {@code
@@ -86,9 +87,8 @@ public record FederationStatus(
   /** The noised number of listed sites whose training failed. The estimate may be negative. */
   public record FailedTrainers(double estimate, double standardDeviation) {}
 
-  public record Round(
-      long round,
-      long version,
+  /** {@code task} is null while the federation has only one, and {@code version} is that task's own number. */
+public record Round(long round, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String task, long version,
       int siteCount,
       @Nullable FailedTrainers failedTrainers,
       @Nullable Cause refusal,
@@ -97,9 +97,8 @@ public record FederationStatus(
       @Nullable RoundWait waitedFor) {
     public String describeOutcome() {
       if (refusal != null) {
-        return "refused: " + refusal;
-      }
-      return (version > 0 ? "saved version " + version : "sealed")
+        return (task == null ? "" : task + ": ") + "refused: " + refusal; }
+      return (task == null ? "" : task + ": ") + (version > 0 ? "saved version " + version : "sealed")
           + " with "
           + siteCount
           + " sites";
@@ -152,7 +151,7 @@ public record FederationStatus(
     return new FederationStatus(
         roster.getFederation(),
         roster.getVersion(),
-        current.map(ReplicaStatus::getLatestVersion).orElse(null),
+        current.map(status -> status.getTasksCount() == 0 ? status.getLatestVersion() : status.getTasks(0).getLatestVersion()).orElse(null),
         current
             .filter(status -> status.getDetails().hasFileLoss())
             .map(status -> status.getDetails().getFileLoss().getVersionCount())
@@ -177,8 +176,8 @@ public record FederationStatus(
             .map(expiry -> new Certificate(expiry, now))
             .toList(),
         new ProblemFinder(replies, sites).findProblems(now),
-        Timeline.create(roster.getSettings(), national, sites),
-        sites);
+        Timeline.create(roster.getSettings(), national, sites), sites,
+current.stream().flatMap(status -> status.getTasksList().stream()).map(task -> TaskSummary.create(task, roster)).toList());
   }
 
   private static List<Failure> listFailures(NodeStatuses replies) {
@@ -227,7 +226,8 @@ public record FederationStatus(
         .forEach((id, refusal) -> refusedChildren.put(id, new Cause(refusal)));
     return new Round(
         result.getRound(),
-        result.getVersion(),
+result.hasTask() ? Task.formatName(result.getTask().getId()) : null,
+result.hasTask() && result.getVersion() > 0 ? result.getTask().getVersion() : result.getVersion(),
         result.hasRefusal() ? 0 : result.getSiteCount(),
         result.hasFailureCount()
             ? new FailedTrainers(
@@ -276,7 +276,8 @@ public record FederationStatus(
           && regional.getSiteCount() > 0
           && !result.getIsRecovered()) {
         if (!result.hasRefusal() && !result.containsRefusedChildren(regionId)) {
-          return regional.toBuilder().clearRefusal().setVersion(result.getVersion()).build();
+          RoundResult.Builder saved = regional.toBuilder().clearRefusal().setVersion(result.getVersion());
+          return (result.hasTask() ? saved.setTask(result.getTask()) : saved).build();
         }
         Refusal refusal = result.getRefusedChildrenOrDefault(regionId, result.getRefusal());
         return regional.hasRefusal() ? regional : regional.toBuilder().setRefusal(refusal).build();

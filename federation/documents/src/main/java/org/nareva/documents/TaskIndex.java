@@ -1,0 +1,175 @@
+package org.nareva.documents;
+
+import java.util.ArrayList;
+import com.google.protobuf.ByteString;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import java.util.Collections;
+import com.google.common.collect.ContiguousSet;
+import java.util.HashMap;
+import org.nareva.protocol.Hashes;
+import com.google.common.primitives.Ints;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.config.Task;
+import org.nareva.protocol.v1.TaskPosition;
+import org.nareva.protocol.v1.Version;
+import org.nareva.protocol.v1.VersionOrBuilder;
+/**
+ * The tasks of one chain of records. Each task's versions, parents and approval follow from that
+ * chain, so whatever certifies or recovers it does so for every task. Immutable.
+ */
+public final class TaskIndex {
+  /** By last record, whose hash covers all earlier ones. */
+  private static final Cache<ByteString, TaskIndex> CACHE = CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(8).build();
+
+  /**
+   * One task.
+   *
+   * @param definition empty for the first task
+   * @param numbers the number of each version's record, indexed by the task's own number
+   * @param trainedCount the versions that rounds produced; not counted for the first task
+   */
+  public record Entry(String id, Signed definition, List<Integer> numbers, int trainedCount) {
+    public int getLatestNumber() {
+      return numbers.getLast();
+    }
+  }
+
+  private final List<ByteString> records;
+  private final Map<String, Entry> entriesById;
+
+  private TaskIndex(List<ByteString> records, Map<String, Entry> entriesById) {
+    this.records = records;
+    this.entriesById = entriesById;
+  }
+
+  /** {@code records} start at record 0. With only one task, this reads only the last of them. */
+  public static TaskIndex of(List<ByteString> records) {
+    if (records.isEmpty()) {
+      return new TaskIndex(records, Map.of());
+    }
+    if (!Versions.parse(records.getLast()).hasTask()) {
+      List<Integer> numbers = ContiguousSet.closedOpen(0, records.size()).asList();
+      return new TaskIndex(
+          records, Map.of(Task.FIRST_ID, new Entry(Task.FIRST_ID, Signed.getDefaultInstance(), numbers, 0)));
+    }
+    return CACHE.asMap().computeIfAbsent(records.getLast(), _ -> scanRecords(List.copyOf(records)));
+  }
+
+  private static TaskIndex scanRecords(List<ByteString> records) {
+    Map<String, List<Integer>> numbersById = new LinkedHashMap<>();
+    Map<String, Integer> trainedCounts = new HashMap<>();
+    for (int number = 0; number < records.size(); number++) {
+      Version version = Versions.parse(records.get(number));
+      String id = version.getTask().getId();
+      numbersById.computeIfAbsent(id, _ -> new ArrayList<>()).add(number);
+      trainedCounts.merge(id, version.getRound() > 0 && !id.equals(Task.FIRST_ID) ? 1 : 0, Integer::sum);
+    }
+    Map<String, Entry> entries = new LinkedHashMap<>();
+    numbersById.forEach(
+        (id, numbers) -> {
+          Signed definition = Versions.parse(records.get(numbers.getFirst())).getTask().getDefinition();
+          entries.put(id, new Entry(id, definition, List.copyOf(numbers), trainedCounts.getOrDefault(id, 0)));
+        });
+    return new TaskIndex(records, entries);
+  }
+
+  public boolean hasSeveralTasks() {
+    return entriesById.size() > 1;
+  }
+
+  /** Returns the tasks, oldest first. */
+  public List<Entry> listTasks() {
+    return List.copyOf(entriesById.values());
+  }
+
+  public Optional<Entry> findTask(String id) {
+    return Optional.ofNullable(entriesById.get(id));
+  }
+
+  /** Refuses with {@code NOT_FOUND} if the chain has no such task. */
+  public Entry getTask(String id) {
+    return findTask(id)
+        .orElseThrow(
+            () -> new RefusedException(Reason.NOT_FOUND, "task " + Documents.quote(Task.formatName(id)) + " does not exist"));
+  }
+
+  public Version getLatestVersion(String id) {
+    return Versions.parse(records.get(getTask(id).getLatestNumber()));
+  }
+
+  /** Returns the task's newest record that approves a version. */
+  public Optional<Version> findApproval(String id) {
+    return getTask(id).numbers().reversed().stream()
+        .map(number -> Versions.parse(records.get(number)))
+        .filter(version -> version.getApprovedVersion() > 0)
+        .findFirst();
+  }
+
+  /**
+   * Makes {@code version} the next record of the chain, in the task that its {@code task.id} names.
+   *
+   * @throws RefusedException as {@link #derivePosition} does
+   */
+  public Version.Builder appendVersion(Version.Builder version) {
+    List<Integer> numbers = findTask(version.getTask().getId()).map(Entry::numbers).orElse(List.of());
+    version.setNumber(records.size()).setPreviousHash(Hashes.compute(records.getLast()));
+    return derivePosition(version, numbers).map(version::setTask).orElseGet(version::clearTask);
+  }
+
+  /** Returns whether {@code version} has the numbers and the hash of the chain's next record. */
+  public boolean isExtendedBy(Version version) {
+    try {
+      return appendVersion(version.toBuilder()).build().equals(version);
+    } catch (RefusedException _) {
+      return false;
+    }
+  }
+
+  /**
+   * Returns the {@code task} field that {@code version} must have.
+   *
+   * @param numbers those of the earlier records of its task
+   * @throws RefusedException unless exactly a task's first record has a definition, and the record
+   *     republishes and approves only versions of its own task
+   */
+  public static Optional<TaskPosition> derivePosition(VersionOrBuilder version, List<Integer> numbers) {
+    String id = version.getTask().getId();
+    if (id.equals(Task.FIRST_ID) && numbers.size() == version.getNumber()) {
+      return Optional.empty();
+    }
+    Documents.require(
+        numbers.isEmpty() == version.getTask().hasDefinition(),
+        Reason.MALFORMED,
+        numbers.isEmpty() ? "task %s does not exist" : "task %s already exists",
+        Documents.quote(id));
+    TaskPosition.Builder position =
+        TaskPosition.newBuilder()
+            .setId(id)
+            .setVersion(numbers.size())
+            .setParentNumber(numbers.isEmpty() ? -1 : numbers.getLast());
+    if (numbers.isEmpty()) {
+      position.setDefinition(version.getTask().getDefinition());
+    }
+    if (version.getOrigin() == Version.Origin.REPUBLISHED || version.getOrigin() == Version.Origin.RESTORED) {
+      position.setRepublishedVersion(getTaskVersion(numbers, version.getRepublishedVersion()));
+    }
+    if (version.getApprovedVersion() != 0) {
+      position.setApprovedVersion(getTaskVersion(numbers, version.getApprovedVersion()));
+      Documents.require(position.getApprovedVersion() > 0, Reason.MALFORMED, "version 0 cannot be approved");
+    }
+    return Optional.of(position.build());
+  }
+
+  private static int getTaskVersion(List<Integer> numbers, long number) {
+    int index = Collections.binarySearch(numbers, Ints.saturatedCast(number));
+    Documents.require(index >= 0, Reason.MALFORMED, "record %d is not of this task", number);
+    return index;
+  }
+}

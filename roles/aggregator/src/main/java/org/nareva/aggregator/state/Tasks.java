@@ -1,0 +1,167 @@
+package org.nareva.aggregator.state;
+
+import java.util.ArrayList;
+import org.nareva.aggregator.v1.GroupState;
+import java.util.List;
+import org.nareva.aggregator.v1.Open;
+import java.util.Optional;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.RefusedException;
+import org.nareva.config.Roster;
+import org.nareva.protocol.v1.RoundTask;
+import java.util.Set;
+import org.nareva.config.Task;
+import org.nareva.protocol.v1.TaskChange;
+import org.nareva.protocol.v1.TaskControls;
+import org.nareva.documents.TaskIndex;
+import org.nareva.protocol.v1.TaskState;
+import org.nareva.protocol.v1.TaskStatus;
+import java.util.TreeSet;
+import org.nareva.documents.Versions;
+/** The tasks of the national state, and the transitions that pause, resume and close them. */
+public final class Tasks {
+  private Tasks() {}
+
+  public static TaskIndex getIndex(GroupState state) {
+    return TaskIndex.of(state.getVersionsList());
+  }
+
+  /** Returns {@code roster} with the settings of the task {@code id}. */
+  public static Roster selectTask(GroupState state, Roster roster, String id) {
+    return id.equals(Task.FIRST_ID) ? roster : roster.selectTask(getIndex(state).getTask(id).definition());
+  }
+
+  /** Returns the number of the version from which the last round started, while it is in progress. */
+  public static int getBaseNumber(GroupState state) {
+    return getIndex(state).getTask(state.getRound().getTask().getId()).getLatestNumber();
+  }
+
+  /** Returns the tasks that may have further rounds. */
+  public static List<TaskIndex.Entry> listOpenTasks(GroupState state, Roster roster) {
+    return getIndex(state).listTasks().stream()
+        .filter(task -> !state.getTaskControls().getClosedIdsList().contains(task.id()))
+        .filter(task -> !hasReachedLimit(state, roster, task))
+        .toList();
+  }
+
+  /** Returns the highest cost of a release in any task but the first, up to {@code lastRound}. */
+  public static long getHighestAllowance(GroupState state, Roster roster, long lastRound) {
+    return getIndex(state).listTasks().stream()
+        .map(task -> roster.selectTask(task.definition()))
+        .filter(each -> each.findTask().filter(task -> task.definition().getFirstRound() <= lastRound).isPresent())
+        .mapToLong(each -> each.getSettings().budget().getAllowance())
+        .max()
+        .orElse(0);
+  }
+
+  /** Describes the tasks whose version 0 is served. */
+  public static List<TaskStatus> createStatuses(GroupState state, Roster roster, boolean includesDetails) {
+    TaskIndex served =
+        TaskIndex.of(state.getVersionsList().subList(0, (int) ServedVersions.getCount(Tier.NATIONAL, state)));
+    List<TaskStatus> statuses = new ArrayList<>();
+    for (TaskIndex.Entry task : served.listTasks()) {
+      TaskStatus.Builder status =
+          TaskStatus.newBuilder()
+              .setId(task.id())
+              .setState(getState(state, roster, task))
+              .setLatestVersion(task.numbers().size() - 1L)
+              .setRoundCount(countRounds(state, task));
+      if (includesDetails) {
+        status
+            .setDefinition(task.definition())
+            .setApprovedVersion(served.findApproval(task.id()).map(Versions::getApprovedTaskVersion).orElse(0L));
+      }
+      statuses.add(status.build());
+    }
+    return statuses;
+  }
+
+  static TaskState getState(GroupState state, Roster roster, TaskIndex.Entry task) {
+    if (state.getTaskControls().getClosedIdsList().contains(task.id())) {
+      return TaskState.TASK_CLOSED;
+    }
+    if (OpeningPolicy.findFinishCause(state, roster, task).isPresent()) {
+      return TaskState.TASK_FINISHED;
+    }
+    if (!roster.selectTask(task.definition()).isTaskAuthorized()) {
+      return TaskState.TASK_UNAUTHORIZED;
+    }
+    if (!task.id().equals(Task.FIRST_ID) && !RecoveryTransitions.hasFiles(state, task.getLatestNumber())) {
+      return TaskState.TASK_LOST;
+    }
+    return state.getTaskControls().getPausedIdsList().contains(task.id())
+        ? TaskState.TASK_PAUSED
+        : TaskState.TASK_RUNNING;
+  }
+
+  static boolean hasReachedLimit(GroupState state, Roster roster, TaskIndex.Entry task) {
+    long maxRounds = roster.selectTask(task.definition()).getSettings().schedule().maxRounds();
+    return maxRounds > 0 && countRounds(state, task) >= maxRounds;
+  }
+
+  /** The first task's max_rounds counts its refused rounds too. Another's limit counts versions. */
+  private static long countRounds(GroupState state, TaskIndex.Entry task) {
+    return task.id().equals(Task.FIRST_ID)
+        ? OpeningPolicy.getPreviousRound(state) - countOtherRounds(state)
+        : task.trainedCount();
+  }
+
+  /** A restore can lose the counter, but not the versions. */
+  static long countOtherRounds(GroupState state) {
+    return Math.max(
+        state.getOtherTaskRoundCount(),
+        getIndex(state).listTasks().stream().mapToLong(TaskIndex.Entry::trainedCount).sum());
+  }
+
+  /** Returns the task field of the next round, which a federation with one task lacks. */
+  static Optional<RoundTask> createRoundTask(GroupState state, String id) {
+    TaskIndex index = getIndex(state);
+    if (!index.hasSeveralTasks()) {
+      return Optional.empty();
+    }
+    TaskIndex.Entry task = index.getTask(id);
+    RoundTask.Builder result = RoundTask.newBuilder().setId(id).setBaseNumber(task.getLatestNumber());
+    if (!id.equals(Task.FIRST_ID)) {
+      result.setDefinition(task.definition());
+    }
+    if (countOtherRounds(state) > 0 || result.hasDefinition()) {
+      result.setTaskRound(countRounds(state, task) + 1);
+    }
+    return Optional.of(result.build());
+  }
+
+  /** Refuses a national opening of a stopped task, or from another model than the task's latest. */
+  static void requireOpening(GroupState state, long round, Open open) {
+    String id = open.getTask().getId();
+    TaskControls controls = state.getTaskControls();
+    if (controls.getPausedIdsList().contains(id) || controls.getClosedIdsList().contains(id)) {
+      throw new RefusedException(Reason.ROUND_NOT_READY, "task " + Task.formatName(id) + " is paused or closed");
+    }
+    if (!open.getModel().equals(Versions.getTrainingModel(getIndex(state).getLatestVersion(id)))
+        || !createRoundTask(state, id)
+            .orElse(RoundTask.getDefaultInstance())
+            .equals(open.getTask().toBuilder().clearOpenTaskIds().build())) {
+      throw new RefusedException(
+          Reason.ROUND_NOT_READY, "round " + round + " does not start from the latest version");
+    }
+  }
+
+  static GroupState applyChange(GroupState state, TaskChange change) {
+    String id = getIndex(state).getTask(change.getId()).id();
+    Set<String> pausedIds = new TreeSet<>(state.getTaskControls().getPausedIdsList());
+    Set<String> closedIds = new TreeSet<>(state.getTaskControls().getClosedIdsList());
+    if (closedIds.contains(id) && change.getState() != TaskState.TASK_CLOSED) {
+      throw new RefusedException(Reason.MALFORMED, "task " + Task.formatName(id) + " is closed");
+    }
+    GroupState.Builder next = state.toBuilder();
+    pausedIds.remove(id);
+    switch (change.getState()) {
+      case TASK_RUNNING -> next.setRetryAfterRound(state.getRound().getNumber());
+      case TASK_PAUSED -> pausedIds.add(id);
+      case TASK_CLOSED -> closedIds.add(id);
+      default -> throw new RefusedException(Reason.MALFORMED, "a task can only be paused, resumed or closed");
+    }
+    return next.setTaskControls(TaskControls.newBuilder().addAllPausedIds(pausedIds).addAllClosedIds(closedIds))
+        .build();
+  }
+}

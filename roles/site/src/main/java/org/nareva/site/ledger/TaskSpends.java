@@ -1,0 +1,57 @@
+package org.nareva.site.ledger;
+
+import com.google.common.math.LongMath;
+import java.util.HashMap;
+import org.nareva.protocol.v1.Header;
+import java.util.List;
+import java.util.Map;
+import org.nareva.config.Roster;
+import org.nareva.documents.SiteHeader;
+import java.util.stream.Stream;
+/**
+ * How a ledger's total divides among tasks, in units of 1e-12 rho. A ledger that has lost entries
+ * knows only the sum of their costs, which then counts toward every task that may have caused it.
+ */
+public record TaskSpends(Map<String, Known> knownByTask, List<Gap> gaps) {
+  static final TaskSpends EMPTY = new TaskSpends(Map.of(), List.of());
+
+  /** The spend in a task's last header, which covers the first {@code gapCount} gaps. */
+  public record Known(long spent, int gapCount) {}
+
+  /** Lost releases of unknown tasks, in rounds up to {@code lastRound}. */
+  public record Gap(long amount, long lastRound) {}
+
+  /** Returns the spends after {@code entry}, which follows the total {@code previousTotal}. */
+  TaskSpends withEntry(LedgerEntry entry, long previousTotal) {
+    Header header = entry.getHeader();
+    boolean isAssumed = entry.origin() == LedgerEntry.Origin.ASSUMED;
+    long amount = header.getTotalSpent() - previousTotal - (isAssumed ? 0 : header.getCost());
+    List<Gap> nextGaps =
+        amount > 0 ? Stream.concat(gaps.stream(), Stream.of(new Gap(amount, header.getRound()))).toList() : gaps;
+    Map<String, Known> known = new HashMap<>(knownByTask);
+    if (!isAssumed && header.getTotalSpent() > previousTotal) {
+      known.merge(
+          header.getTaskId(),
+          new Known(SiteHeader.getTaskSpent(header), nextGaps.size()),
+          (earlier, later) -> later.spent > earlier.spent ? later : earlier);
+    }
+    return new TaskSpends(Map.copyOf(known), nextGaps);
+  }
+
+  /** Returns an upper bound on the spend on the task that {@code roster} selects. */
+  public long computeSpend(Roster roster) {
+    Known known = knownByTask.getOrDefault(roster.getTaskId(), new Known(0, 0));
+    long spent = known.spent;
+    for (Gap gap : gaps.subList(known.gapCount, gaps.size())) {
+      // A new roster can change the first task's allowance, but no other's.
+      long limit =
+          roster
+              .findTask()
+              .map(task -> Math.max(0, gap.lastRound - task.definition().getFirstRound() + 1))
+              .map(roundCount -> LongMath.saturatedMultiply(roundCount, roster.getSettings().budget().getAllowance()))
+              .orElse(Long.MAX_VALUE);
+      spent += Math.min(gap.amount, limit);
+    }
+    return spent;
+  }
+}
