@@ -8,3 +8,23 @@ One machine of 32 cores is saturated by `main.json`, so it cannot answer these.
    The layout is that of the earlier figures, 97 hosts, so that they compare.
 2. Do a region and the key holders keep what they confirmed through a real power loss? A killed process keeps its page cache.
 3. What limits `all-hospitals.json` and `transformer.json`? Their processes and files do not fit one machine.
+
+## The main job at `3dfdb2ab`
+
+One run each, with a `period_s` of 30 instead of 60 to save machine time. Both included every eligible site and kept every promise. The 492 cores were held for 8 minutes.
+
+| Workload | Rounds, s | CPU for a round, s: regions, sites, national, key holders |
+| --- | --- | --- |
+| `main.json` | 10.3, 11.2, 10.4, 8.9, 9.5 | 261, 252, 46, 17 |
+| `main-degraded.json` | 13.1, 15.2, 15.8, 13.1, 13.4 | 310, 480, 64, 19 |
+
+The same round costs about 1,250 CPU seconds on one saturated machine, so half of that is the saturation itself. The median region sealed at 6.5 s. The histories show what delayed the last:
+
+| Cause | Cost |
+| --- | --- |
+| The 70 sites of a slow host wait for its 8 cores, and one of the last is a straggler | The last release came at 3.0 to 4.5 s, against a median of 0.95; with real training, at 5.6 to 11.8 s |
+| From the payment to the reservation | 0.2 s, and 0.5 to 0.7 s in the region of 133 |
+| A failover, for a straggler | 0.7 s to resume, and 0.4 s of bytes sent again |
+| From the last seal to a reader | 1.1 to 1.9 s |
+
+Steal time moved a leadership 27 times in five rounds.
