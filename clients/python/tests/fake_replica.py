@@ -3,6 +3,7 @@
 import hashlib
 import itertools
 import urllib.parse
+from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -94,10 +95,15 @@ class FakeReplica(ThreadingHTTPServer):
         key_names: Sequence[str] = ("a1", "b1"),
         risk_calibration: str = "",
         approved_by_number: Mapping[int, int] | None = None,
+        task_by_number: Mapping[int, str] | None = None,
     ) -> None:
         """The records from fork_number on differ from those of the default history."""
         records: list[bytes] = []
+        version_counts: Counter[str] = Counter()
         for number in range(latest_number + 1):
+            task = (task_by_number or {}).get(number, "")
+            version = version_counts[task]
+            version_counts[task] += 1
             weights = safetensors.numpy.save({"weight": np.full(2, number, np.float32)})
             header = encode_message("Header", site_id="site", total_spent=number)
             regions = [{"region_id": "north", "headers": [{"body": header}]}]
@@ -114,6 +120,7 @@ class FakeReplica(ThreadingHTTPServer):
                 previous_hash=hashlib.sha256(records[0]).digest() if records else b"",
                 weights=create_blob_ref(weights),
                 manifest=create_blob_ref(manifest),
+                task={"id": task, "version": version} if len(version_counts) > 1 else None,
             )
             records.insert(0, record)
             message = b"nareva.version.v2\0" + record
@@ -127,16 +134,18 @@ class FakeReplica(ThreadingHTTPServer):
                 signatures=signatures,
                 roster_version=self.roster_version,
             )
-            self.files |= {
-                "latest/signed_record": signed,
-                f"{number}/signed_record": signed,
-                f"{number}/record": record,
-                f"{number}/chain": encode_message(
-                    "VersionChain", records=records[:CHAIN_PAGE_SIZE]
-                ),
-                f"{number}/weights": weights,
-                f"{number}/manifest": manifest,
+            files = {
+                "signed_record": signed,
+                "record": record,
+                "chain": encode_message("VersionChain", records=records[:CHAIN_PAGE_SIZE]),
+                "weights": weights,
+                "manifest": manifest,
             }
+            prefix = f"tasks/{task}/models/" if task else ""
+            self.files[f"{prefix}latest/signed_record"] = signed
+            self.files |= {f"{prefix}{version}/{name}": file for name, file in files.items()}
+            if task_by_number:
+                self.files[f"records/{number}/chain"] = files["chain"]
 
 
 class RequestHandler(BaseHTTPRequestHandler):

@@ -48,6 +48,32 @@ def test_reads_weights_and_old_versions(replica: FakeReplica, state_file: Path) 
         reader.get_version(3)
 
 
+def test_each_task_has_its_own_numbers(replica: FakeReplica, state_file: Path) -> None:
+    first = nareva.ModelReader(replica.url, state_file)
+    assert first.get_latest_version().number == 2
+    task_by_number = dict.fromkeys([3, 4, 6, 9], "mortality")
+    replica.publish_versions(9, task_by_number=task_by_number)
+    other_file = state_file.with_name("mortality.db")
+    mortality = nareva.ModelReader(replica.url, other_file, task="mortality")
+    for reader, latest_number, record_numbers in (first, 5, [8, 1]), (mortality, 3, [9, 4]):
+        versions = [reader.get_latest_version(), reader.get_version(1)]
+        assert [version.number for version in versions] == [latest_number, 1]
+        assert [reader.load_weights(each)["weight"][0] for each in versions] == record_numbers
+        assert reader.get_highest_seen() == latest_number
+    with pytest.raises(ValueError, match="belongs to task mortality"):
+        nareva.ModelReader(replica.url, other_file)
+
+    replica.files["latest/signed_record"] = replica.files["tasks/mortality/models/3/signed_record"]
+    with pytest.raises(nareva.ReadError, match="another task"):
+        first.get_latest_version()
+    replica.publish_versions(8, task_by_number=task_by_number)
+    with pytest.raises(nareva.ReadError, match="latest version is 2, but 3 was already seen"):
+        mortality.get_latest_version()
+    replica.publish_versions(10, fork_number=7, task_by_number=task_by_number | {10: "mortality"})
+    with pytest.raises(nareva.ForkError):
+        mortality.get_latest_version()
+
+
 @pytest.mark.parametrize("label", ["unreliable", "uncalibrated", "expected"])
 def test_warns_of_unreliable_risks(replica: FakeReplica, state_file: Path, label: str) -> None:
     replica.publish_versions(2, risk_calibration=label)

@@ -14,6 +14,7 @@ _ARTIFACT_NAMES = [
     "approvals",
     "roster",
 ]
+FIRST_TASK = "main"
 _ORIGIN_NAMES = {0: "round", 1: "supplied", 2: "republished", 3: "restored"}
 
 
@@ -22,10 +23,14 @@ def compute_hash(content: bytes) -> str:
 
 
 def describe_record(record: Any, record_hash: str) -> dict[str, Any]:
-    origin = "initial" if record.number == 0 else _ORIGIN_NAMES.get(record.origin, "unknown")
+    # A record's own fields count the versions of all tasks.
+    has_task = record.HasField("task")
+    numbers = record.task if has_task else record
+    version = record.task.version if has_task else record.number
+    origin = "initial" if version == 0 else _ORIGIN_NAMES.get(record.origin, "unknown")
     blobs = {name: getattr(record, name) for name in _ARTIFACT_NAMES}
     description = {
-        "version": record.number,
+        "version": version,
         "round": record.round,
         "hash": record_hash,
         "previous_hash": record.previous_hash.hex(),
@@ -37,14 +42,16 @@ def describe_record(record: Any, record_hash: str) -> dict[str, Any]:
             if blob.hash
         },
     }
+    if has_task:
+        description |= {"task": record.task.id or FIRST_TASK, "record": record.number}
     if origin in ("supplied", "republished"):
         description["operator"] = record.operator_id
     if origin in ("republished", "restored"):
-        description["republished_version"] = record.republished_version
+        description["republished_version"] = numbers.republished_version
     if origin == "restored":
         description["lost_versions"] = list(record.lost_versions)
     if record.approved_version:
-        description["approved_version"] = record.approved_version
+        description["approved_version"] = numbers.approved_version
     if record.risk_calibration:
         description["risk_calibration"] = record.risk_calibration
     if not record.manifest.hash:

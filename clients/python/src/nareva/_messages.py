@@ -46,6 +46,13 @@ FIELDS_BY_MESSAGE = {
         "repeated int64 lost_versions = 20",
         "string risk_calibration = 35",
         "int64 approved_version = 170",
+        "TaskPosition task = 600",
+    ],
+    "TaskPosition": [
+        "string id = 1",
+        "int64 version = 2",
+        "int64 republished_version = 4",
+        "int64 approved_version = 5",
     ],
     "Spec": [
         "int32 dimension = 6",

@@ -5,6 +5,8 @@ from collections.abc import Iterator, Mapping
 from contextlib import closing, contextmanager
 from pathlib import Path
 
+from nareva._description import FIRST_TASK
+
 _LOCK_TIMEOUT_SECONDS = 30
 
 
@@ -13,9 +15,12 @@ class ConflictError(Exception):
 
 
 class SeenVersions:
-    """A SQLite file of version numbers and hashes, which threads and processes can share."""
+    """A SQLite file of one task's record numbers and hashes, which threads and processes can share.
 
-    def __init__(self, path: Path) -> None:
+    A record's number counts the versions of all tasks.
+    """
+
+    def __init__(self, path: Path, task: str = FIRST_TASK) -> None:
         self._path = path.absolute()
         self._path.parent.mkdir(parents=True, exist_ok=True)
         with self._open_transaction() as database:
@@ -28,6 +33,36 @@ class SeenVersions:
                 "(version INTEGER PRIMARY KEY, content BLOB NOT NULL)"
             )
             database.execute("CREATE TABLE IF NOT EXISTS approvals (number INTEGER PRIMARY KEY)")
+            database.execute("CREATE TABLE IF NOT EXISTS task (name TEXT NOT NULL)")
+            database.execute(
+                "CREATE TABLE IF NOT EXISTS task_versions "
+                "(number INTEGER PRIMARY KEY, version INTEGER NOT NULL)"
+            )
+            row = database.execute("SELECT name FROM task").fetchone()
+            if row is None:
+                # A release before 0.5.0 read only the first task.
+                row = (task if _select_highest(database) is None else FIRST_TASK,)
+                database.execute("INSERT INTO task VALUES (?)", row)
+        if row[0] != task:
+            raise ValueError(f"{path} belongs to task {row[0]}; use one state_file for each task")
+
+    def get_highest_version(self) -> int | None:
+        """Return the task's own number of the highest record."""
+        with self._open_transaction() as database:
+            highest = _select_highest(database)
+            query = "SELECT version FROM task_versions WHERE number = ?"
+            row = database.execute(query, (highest,)).fetchone()
+            return highest if row is None else int(row[0])
+
+    def has_other_tasks(self) -> bool:
+        """Return whether record numbers may differ from the task's own."""
+        with self._open_transaction() as database:
+            return database.execute("SELECT 1 FROM task_versions").fetchone() is not None
+
+    def record_task_version(self, number: int, version: int) -> None:
+        """Commit the task's own number of record number, before record_chain stores that record."""
+        with self._open_transaction() as database:
+            database.execute("INSERT OR IGNORE INTO task_versions VALUES (?, ?)", (number, version))
 
     def get_highest(self) -> int | None:
         with self._open_transaction() as database:

@@ -17,7 +17,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, BinaryIO, TypeVar
 
-from nareva._description import compute_hash, describe_manifest, describe_record
+from nareva._description import FIRST_TASK, compute_hash, describe_manifest, describe_record
 from nareva._files import open_replacement
 from nareva._messages import InvalidAnswerError, parse_message
 from nareva._progress import show_progress
@@ -65,6 +65,13 @@ class Version:
     """The API's JSON object, built from the signed record and its manifest."""
     risk_calibration: str | None = None
     """Set for the built-in model. No value means that its calibration was measured."""
+    task: str = FIRST_TASK
+    """The task that gives the version its number."""
+
+    @property
+    def record_number(self) -> int:
+        """The position in the hash chain, which has the versions of all tasks."""
+        return int(self.description.get("record", self.number))
 
 
 class ModelReader:
@@ -79,16 +86,17 @@ class ModelReader:
         endpoints: str | Sequence[str],
         state_file: str | os.PathLike[str],
         *,
+        task: str = FIRST_TASK,
         root_public_key: str | None = None,
         token: str | None = None,
         ssl_context: ssl.SSLContext | None = None,
         timeout: float = 30,
     ) -> None:
-        """Create a reader.
+        """Create a reader of one task's versions.
 
         endpoints are base URLs, such as https://replica.example.org:7402. state_file is created if
-        it does not exist; use one for each federation. timeout is the longest silence, in seconds.
-        root_public_key is that of any node.toml; its default is $NAREVA_ROOT_PUBLIC_KEY.
+        it does not exist; use one for each federation and task. timeout is the longest silence, in
+        seconds. root_public_key is that of any node.toml; its default is $NAREVA_ROOT_PUBLIC_KEY.
         """
         urls = [endpoints] if isinstance(endpoints, str) else endpoints
         if not urls:
@@ -97,7 +105,11 @@ class ModelReader:
         self._token = None if token is None else _validate_token(token)
         self._timeout = timeout
         self._root_public_key = _parse_root_key(root_public_key)
-        self._seen = SeenVersions(Path(state_file))
+        if not re.fullmatch("[a-z0-9][a-z0-9_-]{0,31}", task):
+            raise ValueError(f"task must be 1 to 32 lower-case letters, digits, - or _: {task!r}")
+        self._task = task
+        self._models_path = "models" if task == FIRST_TASK else f"tasks/{task}/models"
+        self._seen = SeenVersions(Path(state_file), task)
         self._certified_version = 1  # The first roster needs no certificate.
         try:
             self._load_roster()
@@ -111,7 +123,7 @@ class ModelReader:
 
     def get_highest_seen(self) -> int | None:
         """Return the highest version number that any reader of state_file has returned."""
-        return self._seen.get_highest()
+        return self._seen.get_highest_version()
 
     def get_latest_version(self) -> Version:
         """Return the latest version, whose number is at least get_highest_seen()."""
@@ -155,7 +167,7 @@ class ModelReader:
         self._read_from_any(lambda endpoint: self._fetch_weights(endpoint, version, file))
 
     def _fetch_weights(self, endpoint: str, version: Version, file: BinaryIO) -> None:
-        path = f"models/{version.number}/weights"
+        path = f"{self._models_path}/{version.number}/weights"
         size = version.weights_size
         digest = hashlib.sha256()
         file.seek(0)
@@ -172,7 +184,7 @@ class ModelReader:
             if error.code == http.HTTPStatus.NOT_FOUND:
                 # The file is lost only if this endpoint has the version's record.
                 with _require_version(version.number):
-                    self._fetch_bytes(endpoint, f"models/{version.number}/record")
+                    self._fetch_bytes(endpoint, f"{self._models_path}/{version.number}/record")
             raise
         if digest.hexdigest() != version.weights_hash:
             raise InvalidAnswerError(f"{path} does not have SHA-256 {version.weights_hash}")
@@ -181,18 +193,19 @@ class ModelReader:
         while True:
             highest = self._seen.get_highest()
             version = self._fetch_signed(endpoint, "latest")
-            if highest is not None and version.number < highest:
-                number, seen_hash = self._seen.find_neighbor(version.number) or (highest, "")
-                if number == version.number and seen_hash != version.hash:
-                    raise ConflictError(f"version {number} had another hash before")
+            if highest is not None and version.record_number < highest:
+                number, seen_hash = self._seen.find_neighbor(version.record_number) or (highest, "")
+                if number == version.record_number and seen_hash != version.hash:
+                    raise ConflictError(f"version {version.number} had another hash before")
                 raise InvalidAnswerError(
-                    f"the latest version is {version.number}, but {highest} was already seen"
+                    f"the latest version is {version.number}, "
+                    f"but {self.get_highest_seen()} was already seen"
                 )
             if self._try_record_version(endpoint, version, is_latest=True):
                 return version
 
     def _fetch_version(self, endpoint: str, number: int) -> Version:
-        highest = self._seen.get_highest()
+        highest = self._seen.get_highest_version()
         is_saved = highest is not None and number <= highest
         with _require_version(number) if is_saved else contextlib.nullcontext():
             version = self._fetch_signed(endpoint, str(number))
@@ -203,7 +216,7 @@ class ModelReader:
         return version
 
     def _fetch_approved(self, endpoint: str) -> Version:
-        if (highest := self._seen.get_highest()) is not None:
+        if (highest := self._seen.get_highest_version()) is not None:
             # Any seen version that endpoint lacks may hold a newer approval.
             self._fetch_version(endpoint, highest)
         while True:
@@ -222,14 +235,18 @@ class ModelReader:
                 return version
 
     def _fetch_signed(self, endpoint: str, name: str) -> Version:
-        content = self._fetch_bytes(endpoint, f"models/{name}/signed_record")
+        content = self._fetch_bytes(endpoint, f"{self._models_path}/{name}/signed_record")
         signed = parse_message("SignedVersion", content)
         record = verify_record(signed, self._update_roster(endpoint, signed.roster_version))
         description = describe_record(record, compute_hash(signed.record))
+        if description.get("task", FIRST_TASK) != self._task:
+            raise InvalidAnswerError(f"received a version of another task than {self._task}")
+        number = description["version"]
         if record.manifest.hash:
-            description |= self._fetch_manifest_description(endpoint, record)
+            description |= self._fetch_manifest_description(endpoint, number, record)
         return Version(
-            number=record.number,
+            task=self._task,
+            number=number,
             round=record.round,
             origin=description["origin"],
             site_count=record.site_count,
@@ -241,9 +258,11 @@ class ModelReader:
             description=description,
         )
 
-    def _fetch_manifest_description(self, endpoint: str, record: Any) -> dict[str, Any]:
+    def _fetch_manifest_description(
+        self, endpoint: str, number: int, record: Any
+    ) -> dict[str, Any]:
         """Return no keys if the manifest was lost in a restore."""
-        path = f"models/{record.number}/manifest"
+        path = f"{self._models_path}/{number}/manifest"
         try:
             return describe_manifest(
                 self._fetch_file(endpoint, path, record.manifest.hash.hex(), record.manifest.size)
@@ -293,25 +312,29 @@ class ModelReader:
 
     def _try_record_version(self, endpoint: str, version: Version, *, is_latest: bool) -> bool:
         """Link version to state_file's chain. Return False if another reader changed it first."""
-        hashes = {version.number: version.hash}
-        if version.number > 0:
-            hashes[version.number - 1] = version.previous_hash
-        number, seen_hash = self._seen.find_neighbor(version.number) or (version.number, "")
-        if number < version.number:
-            hashes |= self._fetch_chain(endpoint, number, version.number - 1, version.previous_hash)
-        elif number > version.number and not is_latest:
-            hashes = self._fetch_chain(endpoint, version.number, number, seen_hash)
-            if hashes[version.number] != version.hash:
-                raise ConflictError(f"version {version.number} does not precede version {number}")
-        return self._seen.record_chain(version.number, hashes, is_latest=is_latest)
+        own = version.record_number
+        if "record" in version.description:
+            self._seen.record_task_version(own, version.number)
+        hashes = {own: version.hash}
+        if own > 0:
+            hashes[own - 1] = version.previous_hash
+        number, seen_hash = self._seen.find_neighbor(own) or (own, "")
+        if number < own:
+            hashes |= self._fetch_chain(endpoint, number, own - 1, version.previous_hash)
+        elif number > own and not is_latest:
+            hashes = self._fetch_chain(endpoint, own, number, seen_hash)
+            if hashes[own] != version.hash:
+                raise ConflictError(f"version {own} does not precede version {number}")
+        return self._seen.record_chain(own, hashes, is_latest=is_latest)
 
     def _fetch_chain(self, endpoint: str, first: int, last: int, last_hash: str) -> dict[int, str]:
-        """Return the hashes of versions first to last, which last_hash authenticates."""
+        """Return the hashes of records first to last, which last_hash authenticates."""
+        prefix = "records" if self._seen.has_other_tasks() else "models"
         hashes = {last: last_hash}
         number = last
         while number > first:
             with _require_version(number):
-                content = self._fetch_bytes(endpoint, f"models/{number}/chain?first={first + 1}")
+                content = self._fetch_bytes(endpoint, f"{prefix}/{number}/chain?first={first + 1}")
             records = parse_message("VersionChain", content).records[: number - first]
             for record in records or [b""]:
                 _require_hash(record, hashes[number], f"the record of version {number}")

@@ -1,4 +1,5 @@
 package org.nareva.cli.common;
+import picocli.CommandLine.Option;
 
 import java.time.Duration;
 import org.nareva.client.GroupClient;

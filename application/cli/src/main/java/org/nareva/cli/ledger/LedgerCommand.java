@@ -1,5 +1,9 @@
 package org.nareva.cli.ledger;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.nareva.config.Task;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import de.siegmar.fastcsv.writer.CsvWriter;
@@ -53,8 +57,7 @@ final class LedgerCommand implements Callable<Integer> {
       double rhoSpent,
       double epsilonSpent,
       String headerSha256,
-      String payloadSha256,
-      String training) {}
+      String payloadSha256, String training, String task) {}
 
   private record Note(long round, String recordedAt, String kind, String description) {}
 
@@ -182,7 +185,7 @@ final class LedgerCommand implements Callable<Integer> {
         Accountant.computeEpsilonForUnits(header.getTotalSpent(), delta),
         Hashes.toHex(Hashes.compute(entry.signedHeader().getBody())),
         Hashes.toHex(header.getPayload().getHash()),
-        formatName(entry.training()));
+        formatName(entry.training()), entry.origin() == LedgerEntry.Origin.ASSUMED ? "" : Task.formatName(header.getTaskId()));
   }
 
   /** No cell can start with a character that a spreadsheet takes for a formula. */
@@ -198,8 +201,7 @@ final class LedgerCommand implements Callable<Integer> {
         "rho_spent",
         "epsilon_spent",
         "header_sha256",
-        "payload_sha256",
-        "training");
+        "payload_sha256", "training", "task");
     for (Release release : export.releases()) {
       writer.writeRecord(
           export.site(),
@@ -211,8 +213,7 @@ final class LedgerCommand implements Callable<Integer> {
           BigDecimal.valueOf(release.rhoSpent()).toPlainString(),
           BigDecimal.valueOf(release.epsilonSpent()).toPlainString(),
           release.headerSha256(),
-          release.payloadSha256(),
-          release.training());
+          release.payloadSha256(), release.training(), release.task());
     }
     writer.flush();
   }
@@ -232,6 +233,18 @@ final class LedgerCommand implements Callable<Integer> {
       out.printf(
           "Warning: in %sround %d, %s.%n",
           rounds.size() == 1 ? "" : rounds.size() + " rounds up to ", rounds.getLast(), problem);
+    }
+  }
+
+  private static void printTaskShares(PrintWriter out, Export export) {
+    Map<String, Double> costsByTask = new LinkedHashMap<>();
+    export.releases().stream()
+        .filter(release -> !release.task().isEmpty())
+        .forEach(release -> costsByTask.merge(release.task(), release.rhoCost(), Double::sum));
+    if (!Set.of(Task.FIRST_NAME).containsAll(costsByTask.keySet())) {
+      costsByTask.forEach(
+          (task, rho) ->
+              out.printf(Locale.ROOT, "The listed releases of task %s cost %.2f%% of rho.%n", task, 100 * rho / export.budget().rhoCap()));
     }
   }
 
@@ -255,7 +268,8 @@ final class LedgerCommand implements Callable<Integer> {
                     "%.1f%% of rho: %s",
                     100 * budget.rhoRemaining() / budget.rhoCap(),
                     budget.describeForecast()))));
-    if (budget.policyConflict() != null) {
+    printTaskShares(out, export);
+if (budget.policyConflict() != null) {
       out.println("Warning: " + budget.policyConflict());
     }
     export.warnings().forEach(warning -> out.println("Warning: " + warning));

@@ -1,5 +1,6 @@
 package org.nareva.cli.ledger;
 
+import org.nareva.config.TaskRule;
 import static org.nareva.cli.common.Output.formatEpsilon;
 import static org.nareva.cli.common.Output.formatNumber;
 
@@ -117,11 +118,22 @@ final class PrivacyReport {
                     ? "Spent: " + ledger.get().describeSpend(status) + "."
                     : "There is no ledger here. The next line assumes that nothing was spent.",
                 status.describeForecast())
+        + policy.taskRules().stream().map(PrivacyReport::describeTaskRule).collect(Collectors.joining())
         + ledger.stream()
             .flatMap(snapshot -> snapshot.listWarnings().stream())
             .map(warning -> "- Warning: " + warning + "\n")
             .collect(Collectors.joining())
         + (status.policyConflict() == null ? "" : "- Warning: " + status.policyConflict() + ".\n");
+  }
+
+  private static String describeTaskRule(TaskRule rule) {
+    return "- Within this cap, each task `%s` that the operator signs may spend a share of %s, and read %s.\n"
+        .formatted(
+            rule.pattern(),
+            formatNumber(rule.share()),
+            rule.columns() == null || rule.trainer() != null
+                ? "any column of its export"
+                : "the columns " + Output.toSingleLine(String.join(", ", rule.columns())));
   }
 
   /** One release under the patient unit ends the hospital's guarantee for the ledger's lifetime. */

@@ -1,13 +1,16 @@
 package org.nareva.cli.task;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.Command;
 
 import java.util.concurrent.Callable;
 import org.nareva.cli.common.ClientOptions;
-import org.nareva.aggregator.v1.Command;
 import org.nareva.protocol.v1.ControlRequest;
-import org.apache.ratis.conf.Parameters;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.RefusedException;
-import org.nareva.protocol.v1.Spec;
 import org.nareva.config.Task;
 import org.nareva.protocol.v1.TaskChange;
 import org.nareva.protocol.v1.TaskState;

@@ -1,7 +1,12 @@
 package org.nareva.cli.task;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.Command;
 
 import java.util.concurrent.Callable;
-import org.nareva.aggregator.v1.Command;
 import org.nareva.config.ConfigException;
 import org.nareva.config.FederationDirectory;
 import java.nio.file.Files;
@@ -10,10 +15,8 @@ import java.util.List;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.NodePlan;
 import org.jspecify.annotations.Nullable;
-import org.apache.ratis.conf.Parameters;
 import java.nio.file.Path;
 import org.nareva.config.Role;
-import org.nareva.protocol.v1.Spec;
 import java.nio.file.StandardOpenOption;
 import org.nareva.config.TaskRule;
 @Command(name = "join", description = "Add a task's rule to a site's policy.toml. A running site applies it at once.")

@@ -1,20 +1,23 @@
 package org.nareva.cli.task;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.Command;
 
 import org.nareva.privacy.Accountant;
 import java.util.ArrayList;
 import org.nareva.privacy.Budget;
 import java.util.concurrent.Callable;
 import org.nareva.cli.common.ClientOptions;
-import org.nareva.aggregator.v1.Command;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import org.nareva.cli.common.Output;
-import org.apache.ratis.conf.Parameters;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 import java.io.PrintWriter;
-import org.nareva.protocol.v1.Spec;
 import org.nareva.config.TaskFile;
 import org.nareva.client.status.TaskSummary;
 @Command(name = "plan", description = "Show what further tasks would spend, and whether they fit the cap. Adds nothing.")

@@ -1,5 +1,6 @@
 package org.nareva.cli.task;
 
+import org.nareva.client.status.TaskSummary;
 import org.nareva.storage.BlobId;
 import org.nareva.client.Blobs;
 import com.google.protobuf.ByteString;
@@ -43,7 +44,8 @@ public final class TaskAddition {
       throw new IllegalArgumentException("task " + name + " already exists, and an id is never used twice");
     }
     plan.requireFreeShare(file.settings().budget().share());
-    long nextRound = plan.status().getNationalGroup().round() + 1;
+    // After a restore, the national tier shows round 0 until it opens the next one.
+    long nextRound = 1 + Math.max(plan.status().getNationalGroup().round(), plan.status().tasks().stream().mapToLong(TaskSummary::roundCount).sum());
     Task task = Task.sign(operator, file.id(), kind, file.settings(), parameters, nextRound);
     operator.getRoster().selectTask(task.signed()).requireValidTask();
     byte[] requestId = new byte[Versions.REQUEST_ID_SIZE];

@@ -1,14 +1,18 @@
 package org.nareva.cli.task;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.Command;
 
 import java.util.ArrayList;
 import java.util.concurrent.Callable;
 import org.nareva.cli.common.ClientOptions;
-import org.nareva.aggregator.v1.Command;
 import java.util.List;
 import java.util.Objects;
 import org.nareva.cli.common.Output;
 import java.io.PrintWriter;
-import org.nareva.protocol.v1.Spec;
 import org.nareva.client.status.TaskSummary;
 @Command(
     name = "task",

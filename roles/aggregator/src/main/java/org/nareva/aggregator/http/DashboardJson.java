@@ -1,5 +1,9 @@
 package org.nareva.aggregator.http;
 
+import com.google.protobuf.ByteString;
+import org.nareva.config.Task;
+import org.nareva.protocol.v1.Version;
+import org.nareva.documents.Versions;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
@@ -51,7 +55,7 @@ record DashboardJson(
                 "national", status.getNationalGroup().replicas(),
                 "key_holders", status.keyHolders(),
                 "recent_rounds", status.getNationalGroup().recentRounds(),
-                "sites", status.sites()));
+                "tasks", status.tasks(), "sites", status.sites()));
     json.put("federation", roster.getFederation())
         .put("current", isCurrent)
         .put("paused", status.paused())
@@ -75,7 +79,7 @@ record DashboardJson(
    * current may be unable to serve it.
    */
   private void addLatestVersion(ObjectNode json) {
-    Instant savedAt = isCurrent ? status.timeline().versionSavedAt() : null;
+    Instant savedAt = isCurrent && status.tasks().size() <= 1 ? status.timeline().versionSavedAt() : null;
     json.put("latest_version", isCurrent ? status.latestVersion() : null)
         .put("version_saved_at_millis", savedAt == null ? 0 : savedAt.toEpochMilli());
   }
@@ -85,6 +89,9 @@ record DashboardJson(
     json.put("number", round.getNumber())
         .put("phase", round.getPhase().name())
         .put("refused", round.hasRefusal());
+    if (round.hasTask()) {
+      json.put("task", Task.formatName(round.getTask().getId()));
+    }
     if (!round.getSpec().isEmpty()) {
       json.put("floor", Rounds.parseSpec(round).getFloor());
     }
@@ -129,7 +136,7 @@ record DashboardJson(
     json.put("epsilon_cap", budget.epsilon())
         .put("epsilon_spent", Math.max(knownEpsilon, maxEpsilon))
         .put("epsilon_is_upper_bound", maxEpsilon > knownEpsilon)
-        .put("planned_releases", budget.plannedRounds())
+        .put("planned_releases", Math.round(budget.plannedRounds() / budget.share()))
         .put("remaining_releases", remainingCount);
   }
 
@@ -181,10 +188,12 @@ record DashboardJson(
     ArrayNode history = json.putArray("history");
     List<EndedRound> rounds = RoundHistory.listEndedRounds(state);
     for (EndedRound round : rounds) {
+      Version version = Rounds.parseVersion(round.getVersion() == 0 ? ByteString.EMPTY : state.getVersions((int) round.getVersion()));
       history
           .addObject()
           .put("round", round.getRound())
-          .put("version", round.getVersion())
+          .put("task", round.getVersion() == 0 ? null : Task.formatName(version.getTask().getId()))
+.put("version", Versions.getTaskVersion(version))
           .put("site_count", round.getSiteCount())
           .put("duration_s", round.getDurationMillis() / 1e3);
     }

@@ -1,5 +1,8 @@
 package org.nareva.aggregator.http;
 
+import org.nareva.config.Task;
+import org.nareva.documents.TaskIndex;
+import org.nareva.aggregator.state.Tasks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -27,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The AUC of served versions on the validation records, computed on demand by one background
+ * The AUC of the first task's served versions on the validation records, computed on demand by one background
  * thread. The scores are a cache: any replica derives the same ones from the saved weights.
  */
 final class ValidationScores implements AutoCloseable {
@@ -61,8 +64,7 @@ final class ValidationScores implements AutoCloseable {
       return new Scores(new TreeMap<>(), "This replica's node.toml has no [validation] table.");
     }
     // The cache's key is the number, which a recovery can reuse until the version is served.
-    List<Integer> selected =
-        selectVersions((int) ServedVersions.getCount(Tier.NATIONAL, state) - 1);
+    List<Integer> selected = selectVersions(listRecordNumbers(state).size() - 1);
     aucByVersion.keySet().retainAll(selected);
     if (worker == null || !worker.isAlive()) {
       worker =
@@ -72,6 +74,10 @@ final class ValidationScores implements AutoCloseable {
               .start(() -> scoreVersions(validation.get(), state, selected));
     }
     return new Scores(new TreeMap<>(aucByVersion), problem);
+  }
+
+  private static List<Integer> listRecordNumbers(GroupState state) {
+    return Tasks.getServedIndex(state).findTask(Task.FIRST_ID).map(TaskIndex.Entry::numbers).orElse(List.of());
   }
 
   /** Returns {@code latest} and the multiples of a power of two below it, newest first. */
@@ -135,7 +141,7 @@ final class ValidationScores implements AutoCloseable {
       throws IOException {
     FloatTensors model;
     try (FileLease weights =
-        source.leaseFile(Rounds.parseVersion(state.getVersions(number)).getWeights())) {
+        source.leaseFile(Rounds.parseVersion(state.getVersions(listRecordNumbers(state).get(number))).getWeights())) {
       model = ModelFile.readFinite(weights.path());
     }
     if (!ModelFile.isBuiltIn(model)) {

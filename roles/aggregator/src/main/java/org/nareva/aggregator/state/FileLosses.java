@@ -27,8 +27,7 @@ public final class FileLosses {
         .distinct()
         .sorted()
         .forEachOrdered(loss::addRecentVersions);
-    int servedCount = (int) ServedVersions.getCount(Tier.NATIONAL, state);
-    TaskIndex index = TaskIndex.of(state.getVersionsList().subList(0, servedCount));
+    TaskIndex index = Tasks.getServedIndex(state);
     index.listTasks().stream()
         .flatMap(task -> index.findApproval(task.id()).stream())
         .map(approval -> Rounds.parseVersion(state.getVersions((int) approval.getApprovedVersion())))

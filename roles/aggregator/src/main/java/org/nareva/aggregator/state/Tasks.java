@@ -26,9 +26,8 @@ public final class Tasks {
     return TaskIndex.of(state.getVersionsList());
   }
 
-  /** Returns {@code roster} with the settings of the task {@code id}. */
-  public static Roster selectTask(GroupState state, Roster roster, String id) {
-    return id.equals(Task.FIRST_ID) ? roster : roster.selectTask(getIndex(state).getTask(id).definition());
+  public static TaskIndex getServedIndex(GroupState state) {
+    return TaskIndex.of(state.getVersionsList().subList(0, (int) ServedVersions.getCount(Tier.NATIONAL, state)));
   }
 
   /** Returns the number of the version from which the last round started, while it is in progress. */
@@ -56,8 +55,7 @@ public final class Tasks {
 
   /** Describes the tasks whose version 0 is served. */
   public static List<TaskStatus> createStatuses(GroupState state, Roster roster, boolean includesDetails) {
-    TaskIndex served =
-        TaskIndex.of(state.getVersionsList().subList(0, (int) ServedVersions.getCount(Tier.NATIONAL, state)));
+    TaskIndex served = getServedIndex(state);
     List<TaskStatus> statuses = new ArrayList<>();
     for (TaskIndex.Entry task : served.listTasks()) {
       TaskStatus.Builder status =

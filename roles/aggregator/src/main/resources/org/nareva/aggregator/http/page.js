@@ -9,8 +9,8 @@ const MAX_AGE_MS = 8000;
 /** A replica answers at once, unless it has stopped collecting after 10 s without a request. */
 const MAX_RESPONSE_MS = 3000;
 const UP_STATES = ["leader", "follower", "idle", "key issued", "approved", "unmasked"];
-const GOOD_STATES = [...UP_STATES, "online", "checking in", "collecting", "sending", "delivered"];
-const WARNING_STATES = ["left out", "unknown", "starting", "reconnecting", "silent", "budget spent"];
+const GOOD_STATES = [...UP_STATES, "online", "checking in", "collecting", "sending", "delivered", "running", "finished"];
+const WARNING_STATES = ["left out", "unknown", "starting", "reconnecting", "silent", "budget spent", "paused", "closed"];
 const TIME_UNITS = [["day", 86400], ["hour", 3600], ["minute", 60], ["second", 1]];
 const RELATIVE_TIME = new Intl.RelativeTimeFormat("en", { numeric: "auto" });
 const ABSOLUTE_TIME = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
@@ -63,6 +63,19 @@ const regionTable = new Table("regions", 6, (region) => [
   region.replicas.map(createNodeBadge),
 ]);
 
+const createVersionLink = (task, version) =>
+  createElement("a", { href: createUrl(`v1/tasks/${task.id}/models/${version}/weights`), download: `${task.id}-version-${version}.safetensors` }, `Version ${version}`);
+
+const taskTable = new Table("tasks", 6, (task) => [
+  task.id,
+  createBadge(task.state),
+  task.label ? `${task.kind}: ${task.label}` : task.kind,
+  `${(100 * task.share).toFixed(2)}%`,
+  task.round_limit ? `${task.round_count} of ${task.round_limit}` : `${task.round_count}`,
+  createVersionLink(task, task.latest_version),
+  task.approved_version && createVersionLink(task, task.approved_version),
+]);
+
 const siteTable = new Table("sites", 10, (site) => [
   site.id,
   site.region,
@@ -102,15 +115,17 @@ function renderSummary() {
   setContent("round", round.number);
   setLines(
     "round-note",
+    round.task && `Task ${round.task}`,
     [round.refused ? "Refused" : PHASE_NAMES[round.phase], round.floor && round.phase !== "PHASE_ENDED" ? `, needs ${formatCount(round.floor, "site")}` : ""],
     timeline.round_opened_at && ["Opened ", createTime(timeline.round_opened_at)],
     timeline.next_round_at && !isFinished && (new Date(timeline.next_round_at) > getServerTime() ? ["Next round ", createTime(timeline.next_round_at)] : "Next round is due"),
   );
-  const saved = state.history.findLast((entry) => entry.version > 0 && entry.version === state.latest_version);
+  const saved = state.history.findLast((entry) => entry.task === "main" && entry.version === state.latest_version);
   const score = state.auc.find((entry) => entry.version === state.latest_version);
   setContent("model", `Version ${state.latest_version ?? "unknown"}`);
   setLines(
     "model-note",
+    state.tasks.length > 1 && "Task main",
     [saved && formatCount(saved.site_count, "site"), score && `AUC ${score.auc.toFixed(3)}`].filter(Boolean).join(", "),
     state.version_saved_at_millis && ["Saved ", createTime(state.version_saved_at_millis)],
   );
@@ -164,6 +179,8 @@ function rankRegion(region) {
 }
 
 function renderTables() {
+  document.getElementById("tasks-section").hidden = state.tasks.length < 2;
+  taskTable.renderRows(state.tasks.toReversed().toSorted((first, second) => (second.state === "running") - (first.state === "running")));
   regionTable.renderRows(state.regions.toSorted((first, second) => rankRegion(second) - rankRegion(first)));
   const terms = document.getElementById("search").value.toLowerCase().split(/\s+/);
   // Every version has digits, so only a term with a dot is compared with it.
