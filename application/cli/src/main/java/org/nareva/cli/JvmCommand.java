@@ -35,6 +35,14 @@ public final class JvmCommand {
   private static final int MAX_PARALLEL_STREAMS = 8;
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
+  /** The {@link ClassArchive} is created with the same modules. Netty reflects on java.nio. */
+  static final List<String> MODULE_OPTIONS =
+      List.of(
+          "--add-modules=jdk.incubator.vector",
+          "--add-opens=java.base/java.nio=ALL-UNNAMED",
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow");
+
   /** glibc otherwise keeps a round's freed buffers resident until the next round. */
   private static final String TRIM_NATIVE_HEAP = "-XX:TrimNativeHeapInterval=20000";
 
@@ -138,16 +146,16 @@ public final class JvmCommand {
             role.isAggregator() ? MAX_PARALLEL_STREAMS : Math.min(nodeCount, MAX_PARALLEL_STREAMS));
     int ioThreadCount = Math.min(Math.max(sharedThreadCount, streamCount), coreCount / 2);
     int eventLoopCount = Math.max(role.isAggregator() ? 2 : 1, ioThreadCount);
-    List<String> options = new ArrayList<>();
-    options.add("--add-modules=jdk.incubator.vector");
-    options.add("--enable-native-access=ALL-UNNAMED");
-    options.add("--sun-misc-unsafe-memory-access=allow");
+    List<String> options = new ArrayList<>(MODULE_OPTIONS);
     options.add("-XX:+ExitOnOutOfMemoryError");
     options.addAll(IDLE_OPTIONS);
+    options.addAll(ClassArchive.findOptions());
     options.addAll(createCollectorOptions(role, nodeCount));
     if (role == Role.NATIONAL && heapSize > LARGE_HEAP_SIZE) {
       options.addAll(ON_DEMAND_HEAP_OPTIONS);
     }
+    // Loading classes would otherwise cause full collections.
+    options.add("-XX:MetaspaceSize=128m");
     options.add("-Xms48m");
     options.add("-Xmx" + heapSize / MIB + "m");
     options.add("-XX:MaxDirectMemorySize=" + (1024 + 4 * nodeCount) + "m");
@@ -156,7 +164,6 @@ public final class JvmCommand {
     options.add("-Dio.grpc.netty.shaded.io.netty.allocator.numDirectArenas=" + eventLoopCount);
     options.add("-Dio.grpc.netty.shaded.io.netty.allocator.numHeapArenas=1");
     // Lets Netty allocate a chunk without zeroing it, so that only its used pages are resident.
-    options.add("--add-opens=java.base/java.nio=ALL-UNNAMED");
     options.add("-Dio.grpc.netty.shaded.io.netty.tryReflectionSetAccessible=true");
     // Leak detection records a stack trace for one buffer in 128.
     options.add("-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled");
@@ -227,8 +234,6 @@ public final class JvmCommand {
       // G1 otherwise marks a small heap all the time, and fills a large one with garbage.
       options.addAll(List.of("-Xms160m", "-XX:MaxNewSize=96m"));
     }
-    // Loading the first round's classes would otherwise cause a full collection.
-    options.add("-XX:MetaspaceSize=128m");
     if (IS_LINUX) {
       options.add("-XX:+UseTransparentHugePages");
       options.add("-XX:TrimNativeHeapInterval=60000");

@@ -121,7 +121,7 @@ public abstract class NodeCommand implements Callable<Integer> {
     return config;
   }
 
-  static String getCommandName(Role role) {
+  public static String getCommandName(Role role) {
     return switch (role) {
       case SITE -> "site";
       case REGION, NATIONAL -> "aggregator";

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.nareva.cli.ClassArchive;
 import org.nareva.cli.common.ClientOptions;
 import org.nareva.cli.common.Output;
 import org.nareva.client.GroupClient;
@@ -65,6 +66,8 @@ final class UpCommand implements Callable<Integer> {
             .map(member -> federation.loadNode(member.id()))
             .toList();
     nodes.forEach(UpCommand::requireFreePorts);
+    ClassArchive.prepareForProcesses(
+        (int) nodes.stream().filter(node -> siteProcesses || node.getSelf().role() != Role.SITE).count());
     PrintWriter out = spec.commandLine().getOut();
     try (NodeProcesses processes = new NodeProcesses(federation, roster.getSettings());
         GroupClient national = ClientOptions.openClient(operator)) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.bench.control.HostRequest;
 import org.nareva.bench.workload.InvalidWorkloadException;
 import org.nareva.bench.workload.WorkloadParser;
+import org.nareva.cli.ClassArchive;
 import org.nareva.config.Address;
 import org.nareva.config.FreePorts;
 import org.slf4j.Logger;
@@ -111,6 +112,7 @@ final class Host implements AutoCloseable {
     Current installed = current;
     if (installed == null || installed.run().getEpoch() < request.epoch()) {
       stopRun();
+      ClassArchive.prepareForProcesses(request.processes().size());
       current = new Current(runId, new HostedRun(request, storage.getDirectory(runId)));
       LOG.debug("installed run {}", runId);
     }
