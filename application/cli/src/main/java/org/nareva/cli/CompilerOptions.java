@@ -78,15 +78,26 @@ final class CompilerOptions {
       List.of(
           "io/*",
           "com/google/*",
+          "java/lang/Class*",
+          "java/lang/Thread*",
           "java/lang/VirtualThread*",
           "java/lang/invoke/*",
+          "java/lang/reflect/*",
           "java/math/*",
+          "java/security/*",
           "java/util/concurrent/*",
+          "java/util/jar/*",
+          "java/util/regex/*",
           "java/util/stream/*",
+          "java/util/zip/Zip*",
           "jdk/internal/classfile/*",
+          "jdk/internal/loader/*",
           "org/apache/*",
           "org/eclipse/*",
+          "sun/invoke/*",
           "sun/nio/*",
+          "sun/security/jca/*",
+          "sun/util/*",
           "tools/*");
 
   private CompilerOptions() {}
