@@ -89,7 +89,10 @@ public final class ClassArchive {
       runJvm(workDirectory, createTrainingOptions(classList));
       runJvm(
           workDirectory,
-          List.of("-Xshare:dump", "-XX:SharedClassListFile=" + classList, "-XX:SharedArchiveFile=" + dump));
+          List.of(
+              "-Xshare:dump",
+              "-XX:SharedClassListFile=" + classList,
+              "-XX:SharedArchiveFile=" + dump));
       deleteArchives(archive.resolveSibling("."));
       Files.move(dump, archive, StandardCopyOption.ATOMIC_MOVE);
     } finally {
@@ -98,7 +101,8 @@ public final class ClassArchive {
   }
 
   static List<String> createTrainingOptions(Path classList) {
-    return List.of("-XX:DumpLoadedClassList=" + classList, "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
+    return List.of(
+        "-XX:DumpLoadedClassList=" + classList, "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
   }
 
   private static void runJvm(Path workDirectory, List<String> extraOptions)
@@ -106,7 +110,8 @@ public final class ClassArchive {
     List<String> options = new ArrayList<>(JvmCommand.MODULE_OPTIONS);
     options.addAll(extraOptions);
     List<String> arguments = List.of(workDirectory.resolve("federation").toString());
-    var builder = new ProcessBuilder(JvmCommand.createCommand(options, SampleRound.class, arguments));
+    var builder =
+        new ProcessBuilder(JvmCommand.createCommand(options, SampleRound.class, arguments));
     builder.environment().remove("JAVA_TOOL_OPTIONS"); // An agent would prevent the dump.
     Process process =
         builder.redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.DISCARD).start();

@@ -52,8 +52,7 @@ final class SampleRound {
   private static void runNode(Member member, FederationDirectory federation) {
     String nodeFile = federation.getNodeFile(member.id()).toString();
     // A node's command returns only after a failure.
-    Runtime.getRuntime()
-        .halt(runCommand(NodeCommand.getCommandName(member.role()), nodeFile));
+    Runtime.getRuntime().halt(runCommand(NodeCommand.getCommandName(member.role()), nodeFile));
   }
 
   private static int runCommand(String... arguments) {

@@ -67,7 +67,10 @@ final class UpCommand implements Callable<Integer> {
             .toList();
     nodes.forEach(UpCommand::requireFreePorts);
     ClassArchive.prepareForProcesses(
-        (int) nodes.stream().filter(node -> siteProcesses || node.getSelf().role() != Role.SITE).count());
+        (int)
+            nodes.stream()
+                .filter(node -> siteProcesses || node.getSelf().role() != Role.SITE)
+                .count());
     PrintWriter out = spec.commandLine().getOut();
     try (NodeProcesses processes = new NodeProcesses(federation, roster.getSettings());
         GroupClient national = ClientOptions.openClient(operator)) {
