@@ -151,6 +151,8 @@
           <configuration>
             <forkCount>${test.forkCount}</forkCount>
             <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+UnlockDiagnosticVMOptions -XX:DisableIntrinsic=_copyMemory</argLine>
+            <!-- The nodes' logs would bury a failure. They are in target/surefire-reports. -->
+            <redirectTestOutputToFile>true</redirectTestOutputToFile>
             <systemPropertyVariables>
               <org.slf4j.simpleLogger.defaultLogLevel>error</org.slf4j.simpleLogger.defaultLogLevel>
             </systemPropertyVariables>

@@ -17,7 +17,8 @@ class CalibrationForecastTest {
   @TempDir Path directory;
 
   @Test
-  void initIsSilentWhereTheTargetIsReachable() throws IOException {
+  void initIsSilentOnlyWhereTheTargetIsReachable() throws IOException {
+    assertThat(runInit(40, "").out()).contains(WARNING);
     assertNoWarning(48, "");
     assertNoWarning(48, "privacy.planned_rounds = 10");
   }

@@ -1,5 +1,15 @@
 package org.nareva.client;
 
+import java.util.concurrent.TimeUnit;
+import io.grpc.Status;
+import io.grpc.MethodDescriptor;
+import io.grpc.Metadata;
+import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ClientCall;
+import io.grpc.Channel;
+import io.grpc.CallOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -329,6 +339,54 @@ class GroupClientTest {
 
     assertThat(output.toByteString()).isEqualTo(content);
     assertThat(group.getSteps("download")).containsExactly(new Step(0, "download", 0));
+  }
+
+  /** gRPC releases a call's buffers when it closes the call. */
+  @Test
+  void closesAbandonedDownloadWhoseConnectionIsLostWithUnreadChunks() throws Exception {
+    group.blob = content.substring(0, 8 * FakeGroup.CHUNK_SIZE);
+    var closure = new CountDownLatch(1);
+    ClientInterceptor observer =
+        new ClientInterceptor() {
+          @Override
+          public <Q, R> ClientCall<Q, R> interceptCall(
+              MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+            ClientCall<Q, R> call = next.newCall(method, options);
+            return method.equals(AggregatorGrpc.getDownloadMethod())
+                ? observeClosure(call, closure)
+                : call;
+          }
+        };
+    try (var observed = new GroupClient(site, "region-0", List.of(observer))) {
+      Upstream.Sink sink =
+          _ -> {
+            // The unread chunks arrive meanwhile. Without them, the test passes trivially.
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+            group.stopReplica(0);
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+            throw new IOException("the disk is full");
+          };
+      assertThatThrownBy(() -> observed.download(blob, 0, sink)).hasMessage("the disk is full");
+
+      assertThat(closure.await(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
+    }
+  }
+
+  private static <Q, R> ClientCall<Q, R> observeClosure(ClientCall<Q, R> call, CountDownLatch closure) {
+    return new SimpleForwardingClientCall<>(call) {
+      @Override
+      public void start(Listener<R> listener, Metadata headers) {
+        super.start(
+            new SimpleForwardingClientCallListener<>(listener) {
+              @Override
+              public void onClose(Status status, Metadata trailers) {
+                closure.countDown();
+                super.onClose(status, trailers);
+              }
+            },
+            headers);
+      }
+    };
   }
 
   @Test

@@ -1,5 +1,7 @@
 package org.nareva.cli.federation;
 
+import org.nareva.config.Roster;
+import org.nareva.config.Member;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nareva.cli.federation.Consortium.runSuccessfully;
@@ -115,10 +117,8 @@ class DerivedVersionsTest {
     leaderResumed.complete(true);
     federation.stopNode(leaderId.join());
 
-    List<String> honestIds =
-        NATIONAL_IDS.stream().filter(id -> !id.equals(leaderId.join())).toList();
     waitUntil(
-        () -> findLeader(honestIds).getState().getVersionsList(),
+        () -> findLeader().getState().getVersionsList(),
         records -> !records.contains(forged.toByteString()));
 
     assertThat(federation.getLatestVersion().getNumber()).isZero();
@@ -135,7 +135,7 @@ class DerivedVersionsTest {
     assertNoReplicaSigns(forged, "OPERATOR in the roster");
     federation.stopNode(leaderId);
     ScriptedLeader successor =
-        findLeader(NATIONAL_IDS.stream().filter(id -> !id.equals(leaderId)).toList());
+        findLeader();
 
     waitUntil(() -> !successor.getState().getVersionsList().contains(forged.toByteString()));
     assertThat(federation.getLatestVersion().getNumber()).isZero();
@@ -218,9 +218,11 @@ class DerivedVersionsTest {
     ScriptedLeader leader = findLeader();
     waitUntil(() -> leader.getState().getVersionsCount() > 1);
 
+    // Only the regional leader is certain to store a file that its log does not list yet.
+    List<Member> replicas = federation.roster.getReplicas("region-0");
     for (BlobRef file :
         Derivations.getInputFiles(Versions.parse(leader.getState().getVersions(1)))) {
-      waitUntil(() -> Files.exists(getFile("region-0-replica-0", file)));
+      waitUntil(() -> replicas.stream().anyMatch(each -> Files.exists(getFile(each.id(), file))));
     }
   }
 
@@ -312,17 +314,8 @@ class DerivedVersionsTest {
   }
 
   private ScriptedLeader findLeader() throws Exception {
-    return findLeader(NATIONAL_IDS);
-  }
-
-  private ScriptedLeader findLeader(List<String> replicaIds) throws Exception {
-    var leaderId = new CompletableFuture<String>();
-    waitUntil(
-        () ->
-            replicaIds.stream()
-                .filter(id -> federation.getAggregator(id).getStatus().getLeader())
-                .anyMatch(leaderId::complete));
-    return new ScriptedLeader(federation.getAggregator(leaderId.join()));
+    return new ScriptedLeader(
+        federation.getAggregator(federation.awaitLeaderId(Roster.NATIONAL_GROUP)));
   }
 
   private static String awaitId(CompletableFuture<String> id) throws Exception {

@@ -1,5 +1,6 @@
 package org.nareva.cli.federation;
 
+import org.nareva.protocol.v1.RoundView;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -61,18 +62,19 @@ class FaultySiteTest {
   void siteWithRandomPayloadsIsFoundAndBarredWhileTrainingContinues() throws Exception {
     try (var federation = new InProcessFederation(directory, List.of(12), 1, 60);
         var site = startWithScriptedSite(federation)) {
-      int round = 1;
-      for (;
-          !site.awaitPhase(round, Phase.PHASE_OPEN).getBarredSitesList().contains(SITE_ID);
-          round++) {
-        if (!site.awaitPhase(round, Phase.PHASE_OPEN).containsSuspendedSites(SITE_ID)) {
-          ScriptedSite.Draft draft = site.joinRound(round);
-          Random random = new Random(round);
+      // A round without this site does not wait for it, so the next view may skip a round.
+      RoundView view = site.awaitPhase(1, Phase.PHASE_OPEN);
+      while (!view.getBarredSitesList().contains(SITE_ID)) {
+        if (!view.containsSuspendedSites(SITE_ID)) {
+          ScriptedSite.Draft draft = site.joinRound(view.getRound());
+          Random random = new Random(view.getRound());
           Arrays.setAll(draft.values, _ -> random.nextInt(draft.spec.getMessage().getModulus()));
           site.deliver(draft);
         }
+        view = site.awaitPhase(view.getRound() + 1, Phase.PHASE_OPEN);
       }
 
+      int round = (int) view.getRound();
       assertThat(federation.awaitResult(round).getSiteCount()).isEqualTo(11);
       assertThat(Consortium.runSuccessfully("status", federation.directory.path()))
           .contains("suspected of 1 suspended site: " + SITE_ID + ".");

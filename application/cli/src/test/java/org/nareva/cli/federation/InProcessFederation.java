@@ -1,5 +1,8 @@
 package org.nareva.cli.federation;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Set;
+import org.nareva.protocol.v1.Phase;
 import static org.assertj.core.api.Assertions.fail;
 
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
@@ -70,15 +73,21 @@ final class InProcessFederation implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Duration TRAINING_DURATION = Duration.ofMillis(100);
 
+  /** A release that a site's ledger has committed. */
+  record Payment(long round, String siteId) {}
+
   final FederationDirectory directory;
   final Roster roster;
 
-  /** Each site's last release of each round, by round and site id. */
+  /** The values that each site masked last, by round and site id. It may not have paid for them. */
   final Map<Long, Map<String, int[]>> releases = new ConcurrentHashMap<>();
+
+  final List<Payment> payments = new CopyOnWriteArrayList<>();
 
   volatile BiConsumer<String, AggregatorEvent> aggregatorListener = (_, _) -> {};
   volatile BiConsumer<String, KeyHolderEvent> keyHolderListener = (_, _) -> {};
 
+  /** Counts a site once in each round. */
   final AtomicInteger receiptCount = new AtomicInteger();
 
   volatile boolean trainersCrash;
@@ -99,6 +108,11 @@ final class InProcessFederation implements AutoCloseable {
 
   private final GroupClient operator;
   private final Map<String, AutoCloseable> nodes = new ConcurrentHashMap<>();
+  private final FederationDiagnostics diagnostics = new FederationDiagnostics(nodes);
+  private final Set<Payment> deliveredPayments = ConcurrentHashMap.newKeySet();
+
+  /** While set, no key holder approves a manifest, so a sealed round does not end. */
+  private volatile boolean holdsRound;
 
   InProcessFederation(Path path, List<Integer> regionSizes, int replicaCount, int roundCount)
       throws IOException {
@@ -167,7 +181,10 @@ final class InProcessFederation implements AutoCloseable {
               AggregatorNode.start(
                   config,
                   new AggregatorOptions(
-                      event -> aggregatorListener.accept(id, event), interceptors));
+                      event -> {
+                        diagnostics.recordEvent(id, event);
+                        aggregatorListener.accept(id, event);
+                      }, interceptors));
         });
     // A node that missed its own renewal can fetch that roster in no other way.
     Roster installed = config.readRoster(config.getRosters().getInstalledFile());
@@ -210,6 +227,47 @@ final class InProcessFederation implements AutoCloseable {
   }
 
   /**
+   * Runs the next round, or the one in progress, and returns its result once its version is served.
+   * Training is paused before that round ends, so no key is requested for a further one.
+   */
+  RoundResult runOneRound() throws InterruptedException {
+    Set<Phase> idlePhases = Set.of(Phase.PHASE_IDLE, Phase.PHASE_ENDED);
+    holdsRound = true;
+    resumeTraining();
+    awaitLeaderStatus(status -> !idlePhases.contains(status.getView().getPhase()));
+    control(ControlRequest.newBuilder().setSetPaused(true));
+    holdsRound = false;
+    return awaitLeaderStatus(
+            status ->
+                status.getView().getPhase() == Phase.PHASE_ENDED
+                    && status.getRecentRoundsList().getLast().getVersion()
+                        <= status.getLatestVersion())
+        .getRecentRoundsList()
+        .getLast();
+  }
+
+  /** Returns once {@code siteCount} sites have paid for {@code round}. */
+  void awaitPayments(long round, int siteCount) throws Exception {
+    waitUntil(
+        () -> payments.stream().filter(payment -> payment.round() == round).count(),
+        paymentCount -> paymentCount >= siteCount);
+  }
+
+  /** Returns the id of a running replica that leads group {@code groupId}. */
+  String awaitLeaderId(String groupId) throws Exception {
+    return waitUntil(
+            () ->
+                roster.getReplicas(groupId).stream()
+                    .flatMap(replica -> Stream.ofNullable(getAggregator(replica.id())))
+                    .map(AggregatorNode::getStatus)
+                    .filter(ReplicaStatus::getLeader)
+                    .findAny(),
+            Optional::isPresent)
+        .orElseThrow()
+        .getNodeId();
+  }
+
+  /**
    * Returns the national leader's status once {@code round} has ended and its version is served.
    */
   ReplicaStatus awaitRoundEnd(long round) throws InterruptedException {
@@ -235,7 +293,8 @@ final class InProcessFederation implements AutoCloseable {
       Thread.sleep(50);
     }
     return fail(
-        "no leader has the expected status: %s", operator.getStatuses(Duration.ofSeconds(5)));
+        "no national leader had the expected status within %s%s",
+        TIMEOUT, FederationDiagnostics.describeOpenFederations());
   }
 
   /** Does not wait until the round's version is served. */
@@ -261,7 +320,7 @@ final class InProcessFederation implements AutoCloseable {
         return value;
       }
       if (System.nanoTime() - endNanos > 0) {
-        fail("the condition did not hold within %s; last value: %s", TIMEOUT, value);
+        fail("the condition did not hold within %s; last value: %s%s", TIMEOUT, value, FederationDiagnostics.describeOpenFederations());
       }
       Thread.sleep(100);
     }
@@ -283,6 +342,7 @@ final class InProcessFederation implements AutoCloseable {
 
   @Override
   public void close() {
+    diagnostics.close();
     operator.close();
     new ArrayList<>(nodes.keySet())
         .parallelStream()
@@ -302,11 +362,13 @@ final class InProcessFederation implements AutoCloseable {
       public <Q, R> ServerCall.Listener<Q> interceptCall(
           ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
         Member caller = Callers.getCaller();
+        String method = call.getMethodDescriptor().getBareMethodName();
         BooleanSupplier isBlocked =
             () ->
                 isLinkCut.test(server, caller)
                     || isLinkCut.test(caller, server)
-                    || isMethodBlocked.test(call.getMethodDescriptor().getBareMethodName());
+                    || isMethodBlocked.test(method)
+                    || (holdsRound && "Approve".equals(method));
         if (isBlocked.getAsBoolean()) {
           call.close(Status.UNAVAILABLE, new Metadata());
           return new ServerCall.Listener<>() {};
@@ -362,8 +424,13 @@ final class InProcessFederation implements AutoCloseable {
             new TrainingPlan(trainer, layout, duration, /* sharesCores= */ true),
             upstream,
             event -> {
-              if (event instanceof SiteEvent.Delivered) {
-                receiptCount.incrementAndGet();
+              diagnostics.recordEvent(id, event);
+              if (event instanceof SiteEvent.Recorded) {
+                payments.add(new Payment(event.round(), id));
+              } else if (event instanceof SiteEvent.Delivered) {
+                if (deliveredPayments.add(new Payment(event.round(), id))) {
+                  receiptCount.incrementAndGet();
+                }
               } else if (event instanceof SiteEvent.ValuesMasked masked) {
                 int length = Release.getLength(config.getRoster().getSettings().dimension());
                 int[] release =

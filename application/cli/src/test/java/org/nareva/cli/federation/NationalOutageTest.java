@@ -86,7 +86,7 @@ class NationalOutageTest {
     federation.getLatestVersion();
     waitUntil(() -> federation.getAggregator(REGIONAL_ID).getStatus().getConnectedChildren() == 8);
     federation.resumeTraining();
-    waitUntil(() -> federation.releases.getOrDefault(1L, Map.of()).size() == 8);
+    federation.awaitPayments(1, 8);
   }
 
   private static void sendSignal(Process process, String name) throws Exception {

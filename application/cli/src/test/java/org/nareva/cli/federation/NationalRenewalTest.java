@@ -36,7 +36,7 @@ class NationalRenewalTest {
     federation.isMethodBlocked = "Upload"::equals;
     federation.startNodes();
     federation.resumeTraining();
-    waitUntil(() -> federation.releases.getOrDefault(1L, Map.of()).size() == 8);
+    federation.awaitPayments(1, 8);
   }
 
   @AfterEach

@@ -147,7 +147,7 @@ class RecoveryOutcomeTest {
   private void startPaidRound() throws Exception {
     federation.isMethodBlocked = "RecordHeaders"::equals;
     federation.resumeTraining();
-    waitUntil(() -> federation.releases.getOrDefault(1L, Map.of()).size() == 8);
+    federation.awaitPayments(1, 8);
   }
 
   private void backUpNationalReplica() throws Exception {

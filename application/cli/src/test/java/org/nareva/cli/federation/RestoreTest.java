@@ -22,6 +22,7 @@ class RestoreTest {
       assertThat(federation.awaitRoundEnd(1).getReady()).isTrue();
 
       Path data = federation.directory.loadNode(NATIONAL_ID).getDataDirectory();
+      federation.isMethodBlocked = "Download"::equals; // Prevents a repair from the region.
       DurableFiles.deleteRecursively(data.resolve("payloads"));
 
       assertThat(federation.awaitRoundEnd(1).getReady()).isFalse();

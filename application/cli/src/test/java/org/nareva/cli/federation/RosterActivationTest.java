@@ -252,7 +252,7 @@ class RosterActivationTest {
     federation.isMethodBlocked = "Upload"::equals;
     federation.startNodes();
     runSuccessfully("resume", federation.directory.path(), "--timeout=120");
-    waitUntil(() -> federation.releases.getOrDefault(1L, Map.of()).size() == 9);
+    federation.awaitPayments(1, 9);
   }
 
   private Path signRoster(Path previous, Object... changes) {

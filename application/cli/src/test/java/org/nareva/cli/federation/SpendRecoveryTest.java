@@ -60,7 +60,6 @@ class SpendRecoveryTest {
 
   @TempDir Path directory;
   private InProcessFederation federation;
-  private boolean hasEmptyDoubtedRound;
   private Path rosterFile;
 
   /** The sites of region 0. */
@@ -115,11 +114,10 @@ class SpendRecoveryTest {
       }
     }
 
-    Map<String, int[]> firstReleases = Map.copyOf(federation.releases.getOrDefault(1L, Map.of()));
     replaceData(Stream.concat(runningIds.stream(), Stream.of(REPLICA_ID)).toList(), "absent");
 
     assertThat(federation.awaitResult(1).hasRefusal()).isTrue();
-    assertThat(federation.releases.get(1L)).hasSize(8).isEqualTo(firstReleases);
+    assertThat(federation.payments).filteredOn(payment -> payment.round() == 1).hasSize(8).doesNotHaveDuplicates();
     federation.startNode(siteIds.getFirst());
     assertThat(federation.awaitResult(3).getRefusal().getReason())
         .isEqualTo(Reason.BUDGET_EXHAUSTED);
@@ -165,7 +163,7 @@ class SpendRecoveryTest {
 
     // Every forgotten round had a release, so the upper bound is also the true spend.
     for (String id : siteIds) {
-      assertAssumedSpend(id);
+      assertExactSpend(id);
     }
     assertExactSpend(otherIds.getFirst());
     Path node = getNode(siteIds.getFirst());
@@ -292,7 +290,7 @@ class SpendRecoveryTest {
     }
 
     for (String id : movedIds) {
-      assertAssumedSpend(id);
+      assertExactSpend(id);
     }
   }
 
@@ -329,7 +327,7 @@ class SpendRecoveryTest {
     resolveDoubts(siteIds, "--accept-max-spend");
 
     for (String id : siteIds) {
-      assertAssumedSpend(id);
+      assertExactSpend(id);
     }
   }
 
@@ -366,7 +364,7 @@ class SpendRecoveryTest {
     resolveDoubts(List.of(returningId), "--accept-max-spend");
     trainAndPause(List.of(returningId));
 
-    assertAssumedSpend(returningId);
+    assertExactSpend(returningId);
   }
 
   private void assertStatusShowsMaxSpend(String id) throws Exception {
@@ -404,8 +402,6 @@ class SpendRecoveryTest {
   private void resolveDoubts(List<String> ids, String option) throws Exception {
     for (String id : ids) {
       waitUntil(() -> readLedger(id).getOpenDoubt() != null);
-      long lastRound = readLedger(id).getOpenDoubt().lastRound();
-      hasEmptyDoubtedRound |= !federation.releases.containsKey(lastRound);
       assertThat(runSuccessfully("ledger", getNode(id))).contains("is in doubt", option);
       assertThat(runSuccessfully("ledger", getNode(id), option)).doesNotContain("is in doubt");
     }
@@ -446,47 +442,29 @@ class SpendRecoveryTest {
   /** Trains until each of the sites has a new receipt, and returns between rounds. */
   private void trainAndPause(List<String> ids) throws Exception {
     long lastRound = federation.releases.keySet().stream().max(Long::compare).orElse(0L);
-    federation.resumeTraining();
-    for (String id : ids) {
-      waitUntil(
-          () ->
-              Ledger.readEntries(getData(id)).stream()
-                  .anyMatch(
-                      entry ->
-                          entry.getHeader().getRound() > lastRound && entry.receipt() != null));
-    }
-    federation.control(ControlRequest.newBuilder().setSetPaused(true));
-    try (var client =
-        new GroupClient(federation.directory.loadOperator(), Roster.NATIONAL_GROUP, List.of())) {
-      waitUntil(
-          () ->
-              client.getStatuses(TIMEOUT).values().stream()
-                  .flatMap(Optional::stream)
-                  .anyMatch(status -> status.getView().getPhase() == Phase.PHASE_ENDED));
-    }
-  }
-
-  /** A pause can follow the next round's key request, and a doubt then covers that round too. */
-  private void assertAssumedSpend(String id) throws IOException {
-    assertSpend(id, countReleases(id) + (hasEmptyDoubtedRound ? 1 : 0));
-  }
-
-  private void assertExactSpend(String id) throws IOException {
-    assertSpend(id, countReleases(id));
-  }
-
-  private long countReleases(String id) {
-    return federation.releases.values().stream().filter(round -> round.containsKey(id)).count();
+    waitUntil(
+        () -> {
+          federation.runOneRound();
+          for (String id : ids) {
+            if (Ledger.readEntries(getData(id)).stream()
+                .noneMatch(
+                    entry -> entry.getHeader().getRound() > lastRound && entry.receipt() != null)) {
+              return false;
+            }
+          }
+          return true;
+        });
   }
 
   /** A release costs the allowance, less a rounding of under 1%. */
-  private void assertSpend(String id, long maxChargedCount) throws IOException {
-    long allowance = federation.roster.getSettings().budget().getAllowance();
-    long drawnCost = countReleases(id) * allowance;
+  private void assertExactSpend(String id) throws IOException {
+    long releaseCount =
+        federation.payments.stream().filter(payment -> payment.siteId().equals(id)).count();
+    long maxCost = releaseCount * federation.roster.getSettings().budget().getAllowance();
     assertThat(readLedger(id).totalSpent())
         .as(id)
         .isPositive()
-        .isBetween(drawnCost - drawnCost / 100, maxChargedCount * allowance);
+        .isBetween(maxCost - maxCost / 100, maxCost);
   }
 
   /** Publishes a roster with this budget, and makes it the configured one. */

@@ -40,13 +40,11 @@ class StandbyTest {
   @Test
   void standbyFinishesTheRoundServesTheNextAndReturnsTheRegion() throws Exception {
     try (var federation = startUntilLastUpload(3)) {
-      Map<String, int[]> releases = Map.copyOf(federation.releases.get(1L));
       federation.control(ControlRequest.newBuilder().setSetPaused(true));
       federation.stopNode(HOME_ID);
 
       assertComplete(federation, 1);
-      releases.forEach(
-          (id, release) -> assertThat(federation.releases.get(1L).get(id)).isSameAs(release));
+      assertThat(federation.payments).hasSize(SITE_COUNT).doesNotHaveDuplicates();
       assertThat(assigneeIds).startsWith("region-2");
       Path site = federation.directory.getNodeFile(LATE_SITE_ID);
       runSuccessfully("model", "get", site, "-o", directory.resolve("model.safetensors"));
@@ -139,10 +137,8 @@ class StandbyTest {
         };
     federation.startNodes();
     federation.resumeTraining();
-    waitUntil(
-        () ->
-            federation.receiptCount.get() >= SITE_COUNT - 1
-                && federation.releases.get(1L).size() == SITE_COUNT);
+    federation.awaitPayments(1, SITE_COUNT);
+waitUntil(() -> federation.receiptCount.get() >= SITE_COUNT - 1);
     return federation;
   }
 
@@ -152,13 +148,8 @@ class StandbyTest {
     }
   }
 
-  /** The round's list cannot be sealed before the pause, which keeps the next one from opening. */
   private void runOneRound(InProcessFederation federation, int round) throws Exception {
-    federation.isMethodBlocked = "RequestGrant"::equals;
-    federation.resumeTraining();
-    federation.awaitLeaderStatus(status -> status.getView().getRound() == round);
-    federation.control(ControlRequest.newBuilder().setSetPaused(true));
-    federation.isMethodBlocked = _ -> false;
+ assertThat(federation.runOneRound().getRound()).isEqualTo(round);
     assertComplete(federation, round);
   }
 

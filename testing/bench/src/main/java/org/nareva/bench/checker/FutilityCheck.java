@@ -49,8 +49,9 @@ final class FutilityCheck {
   void run() {
     Map<String, Long> offsetsByProcess = estimateClockOffsets();
     for (HistoryEntry entry : history.getEntries()) {
-      Long offsetMillis = offsetsByProcess.get(entry.process());
-      if (entry.event() instanceof PaymentObserved payment && offsetMillis != null) {
+      if (entry.event() instanceof PaymentObserved payment) {
+        // A process without a receipt is assumed to have the runner's clock.
+        long offsetMillis = offsetsByProcess.getOrDefault(entry.process(), 0L);
         checkPayment(payment, payment.paidAtMillis() + offsetMillis);
       }
     }

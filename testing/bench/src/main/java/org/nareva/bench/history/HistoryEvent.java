@@ -109,7 +109,7 @@ public sealed interface HistoryEvent {
    * What preceded a {@link HeaderRecorded} in the site's process.
    *
    * @param paidAtMillis the ledger's time of the payment, which precedes the commit
-   * @param grantAgeMillis the time from the arrival of the round's last grant until the payment, or
+   * @param grantAgeMillis the age of the round's last grant at the payment, with its transit, or
    *     -1 if there was no grant
    * @param followsTrial whether a trial upload has passed since the previous payment
    */

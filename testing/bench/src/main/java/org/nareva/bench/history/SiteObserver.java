@@ -16,9 +16,9 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +61,9 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   /** The number of values in a sample of a release or of a payload. */
   public static final int SAMPLE_LENGTH = 64;
 
+  /** The most that a grant has left when its region issues it. */
+  private static final long MAX_LEASE_MILLIS = 1800;
+
   private final Recorder recorder;
   private final String site;
   private final LedgerReader ledger;
@@ -69,7 +72,10 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   private ByteString lastSpec = ByteString.EMPTY;
   private long assignment;
   private long grantedRound;
-  private final NavigableSet<Long> grantArrivalMillis = new TreeSet<>();
+
+  /** The time from which each grant's age counts, by the time of its arrival. */
+  private final NavigableMap<Long, Long> grantStartMillis = new TreeMap<>();
+
   private boolean hasPassedTrial;
   private @Nullable Signed lastOffered;
   private @Nullable Signed lastReserved;
@@ -155,8 +161,8 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   }
 
   private synchronized void recordPayment(long round, long paidAtMillis) {
-    Long arrivalMillis = grantedRound == round ? grantArrivalMillis.floor(paidAtMillis) : null;
-    long grantAgeMillis = arrivalMillis == null ? -1 : paidAtMillis - arrivalMillis;
+    var grant = grantedRound == round ? grantStartMillis.floorEntry(paidAtMillis) : null;
+    long grantAgeMillis = grant == null ? -1 : paidAtMillis - grant.getValue();
     recorder.append(new PaymentObserved(site, round, paidAtMillis, grantAgeMillis, hasPassedTrial));
     hasPassedTrial = false;
   }
@@ -237,12 +243,15 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
       if (reservation.hasReceipt()) {
         recordReceipt(reservation.getReceipt());
       }
-    } else if (response instanceof Grant) {
+    } else if (response instanceof Grant grant) {
       if (grantedRound != call.round) {
-        grantArrivalMillis.clear();
+        grantStartMillis.clear();
       }
       grantedRound = call.round;
-      grantArrivalMillis.add(System.currentTimeMillis());
+      // The validity counts from the request, so a grant that is delayed in transit arrives old.
+      long arrivalMillis = System.currentTimeMillis();
+      long expiryMillis = call.startMillis + grant.getValidityMillis();
+      grantStartMillis.put(arrivalMillis, Math.min(arrivalMillis, expiryMillis - MAX_LEASE_MILLIS));
     } else if (response instanceof TrialReply) {
       hasPassedTrial = true;
     } else if (response instanceof Receipt receipt) {
@@ -258,6 +267,7 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
 
   /** The fields are guarded by the observer's lock. */
   private final class ObservedCall<Q, R> extends SimpleForwardingClientCall<Q, R> {
+    private final long startMillis = System.currentTimeMillis();
     private @Nullable Signed header;
     private boolean uploading;
     private long round;

@@ -148,6 +148,16 @@ class ProgressAndChargeTest {
   }
 
   @Test
+  void reportsPaymentOfAProcessWithoutAReceipt() {
+    startSites(false);
+    append(10, new LinksChanged(List.of("a0", "a1"), List.of(), true));
+    var payment = new HistoryEvent.PaymentObserved("a-site0", 1, 12_000, 0, false);
+    history.add(new HistoryEntry("restarted-fleet", 1, 12_000, payment));
+
+    assertThat(findRules(50)).containsExactly("futile_release");
+  }
+
+  @Test
   void reportsStallOfRegionsThatAStandbyCanAdopt() {
     startSites(true);
     append(0, new TrainingStarted(5000, 40_000, 20_000, 24, 0.5, List.of(WILLING_COUNTS)));

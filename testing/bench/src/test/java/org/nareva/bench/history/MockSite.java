@@ -164,13 +164,15 @@ final class MockSite implements AutoCloseable {
         };
     observer.accept(new SiteEvent.ValuesMasked(round.number(), 0, release, release.length));
     observer.accept(new SiteEvent.ReleaseDrawn(round.number()));
+    boolean isGrantDelayed = scenario == Scenario.PAYMENT_UNDER_DELAYED_GRANT;
     if (scenario != Scenario.PAYMENT_WITHOUT_GRANT) {
       call(
           AggregatorGrpc.getRequestGrantMethod(),
           List.of(GrantRequest.newBuilder().setRound(round.number()).build()),
-          Grant.getDefaultInstance());
+          Grant.newBuilder().setValidityMillis(isGrantDelayed ? 0 : 1800).build());
     }
-    paymentTime = Instant.now().plusSeconds(scenario == Scenario.PAYMENT_AFTER_EXPIRY ? 2 : 0);
+    int waitSeconds = scenario == Scenario.PAYMENT_AFTER_EXPIRY ? 2 : 0;
+    paymentTime = Instant.now().plusSeconds(isGrantDelayed ? 1 : waitSeconds);
     ByteString payload = vector.concat(createTrailer(scenario, update));
     long cost = CALIBRATION.getCost() * (scenario == Scenario.UNDERSTATED_COST ? 99 : 100) / 100;
     Header header =

@@ -29,6 +29,7 @@ enum Scenario {
   SEND_BEFORE_LEDGER_COMMIT("sent_before_ledger"),
   PAYMENT_WITHOUT_GRANT("ungranted_release"),
   PAYMENT_AFTER_EXPIRY("ungranted_release"),
+  PAYMENT_UNDER_DELAYED_GRANT("ungranted_release"),
   UPLOAD_WITHOUT_RESERVATION("sent_before_reservation"),
   TOTAL_FORGOTTEN_AFTER_WIPE("understated_spend"),
   UNDERSTATED_COST("understated_spend"),
