@@ -131,6 +131,8 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
   public void close() {
     if (completion == null) {
       call.cancel("the client abandoned the call", null);
+      // On a closed connection, gRPC ignores the cancellation and keeps unread messages' buffers.
+      call.request(Integer.MAX_VALUE);
     }
   }
 

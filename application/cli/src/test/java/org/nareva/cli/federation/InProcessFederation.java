@@ -183,7 +183,8 @@ final class InProcessFederation implements AutoCloseable {
                   new AggregatorOptions(
                       event -> {
                         diagnostics.recordEvent(id, event);
-                        aggregatorListener.accept(id, event);
+                        RandomDelays.delayNode();
+aggregatorListener.accept(id, event);
                       }, interceptors));
         });
     // A node that missed its own renewal can fetch that roster in no other way.
@@ -214,12 +215,14 @@ final class InProcessFederation implements AutoCloseable {
   }
 
   void stopNode(String id) throws Exception {
+    RandomDelays.delayNode();
     Optional.ofNullable(rosterWatchers.remove(id)).ifPresent(RosterWatcher::close);
     nodes.remove(id).close();
   }
 
   void control(ControlRequest.Builder request) throws InterruptedException {
     operator.control(request.build(), TIMEOUT);
+    RandomDelays.delayTest();
   }
 
   void resumeTraining() throws InterruptedException {
@@ -288,6 +291,7 @@ final class InProcessFederation implements AutoCloseable {
               .filter(replica -> replica.getLeader() && condition.test(replica))
               .findAny();
       if (status.isPresent()) {
+        RandomDelays.delayTest();
         return status.get();
       }
       Thread.sleep(50);
@@ -317,6 +321,7 @@ final class InProcessFederation implements AutoCloseable {
     while (true) {
       T value = source.call();
       if (condition.test(value)) {
+        RandomDelays.delayTest();
         return value;
       }
       if (System.nanoTime() - endNanos > 0) {
@@ -361,6 +366,7 @@ final class InProcessFederation implements AutoCloseable {
       @Override
       public <Q, R> ServerCall.Listener<Q> interceptCall(
           ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        RandomDelays.delayNode();
         Member caller = Callers.getCaller();
         String method = call.getMethodDescriptor().getBareMethodName();
         BooleanSupplier isBlocked =

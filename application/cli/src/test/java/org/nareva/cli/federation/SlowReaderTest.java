@@ -176,6 +176,8 @@ class SlowReaderTest {
             }
           },
           new Metadata());
+      // gRPC releases the buffers of a finished call only once its messages are read.
+      readers.register(() -> call.request(Integer.MAX_VALUE));
       call.sendMessage(request);
       call.halfClose();
       assertThat(answered.await(1, TimeUnit.MINUTES)).isTrue();

@@ -244,6 +244,7 @@ class ProgressAndChargeTest {
 
   @Test
   void reportsPaymentLongAfterItsGrant() {
+    append(0, new HistoryEvent.SiteStarted("site", "a", 8, 1e-6));
     appendPayment(1, 1999, false);
     assertThat(findRules(1)).isEmpty();
 
@@ -254,6 +255,7 @@ class ProgressAndChargeTest {
 
   @Test
   void reportsThirdWastedReleaseWithoutATrial() {
+    append(0, new HistoryEvent.SiteStarted("site", "a", 8, 1e-6));
     appendPayment(1, 0, false);
     appendPayment(2, 0, false);
     appendPayment(3, 0, true);

@@ -1,0 +1,33 @@
+# Flaky tests
+
+**Problem.** Two submissions in a row each failed on one of about 466 federation tests. A model that wrote none of them read them all, and ran the suite repeatedly under load.
+
+## Races
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| `regionDownloadsTheInputFilesBeforeItIsGivenTheRecord` timed out | Two, both read from the code. The test watched replica 0, but a prefetched file is certain to be only on the regional leader. And the national leader's `DerivationScheduler` could apply the key sum and start the derivation before the publisher's thread did. That derivation unmasks again and offers no file. | The test accepts any replica. A leader's scheduler leaves the derivation to the publisher. |
+| `intactLedgerAssumesNothingWhenSiteMovesAfterNationalRestore` failed once | Read from the code: the pause could follow the next round's key request, and a recovery rightly counts that round. | `runOneRound` holds the round at its approvals until the pause is committed. |
+| None yet | Five classes took a masked release for a paid one, although the grant lies between. | They wait for the ledgers' commits. |
+| None yet | `FaultySiteTest` counted rounds itself, but a round without the suspended site can pass between two views. | It takes the round from the view. |
+| None yet | `RestoreTest` raced with the repair of the files that it had deleted. | Downloads are blocked. |
+
+Two assertions that a release is not drawn again compared an array with itself, because the harness overwrites it in place. They now count payments.
+
+## A leaked buffer
+
+Netty named `FrameSizeHandler.appendRecord`, which only allocates the buffer. The first guess was the cumulator, and the second the pooled marshaller of uploads, but the stack was a client's.
+gRPC keeps a finished call's unread messages until they are requested, and a cancellation does not reach the call once its connection is closed. An abandoned download thus leaked up to one flow-control window.
+`ReplicaCall.close` now requests the rest. Its test failed without that. The stalled downloads of `SlowReaderTest` leaked in the same way: 3,551 reports with paranoid leak detection, and none after the fixes.
+
+## Independent check of changed tests and checkers
+
+| Change | Verdict |
+| --- | --- |
+| A grant's age counted from its arrival | Looser than P9: a site that ignored a grant's transit time passed. The age now counts from 1.8 s before the expiry if that is earlier, which still allows a region's slow commit. A planted bug covers it. |
+| `FutilityCheck` skipped processes without a receipt | Looser: that is a site that starts or restarts in an outage. Such a process now has the runner's clock. |
+| The other futility rules, `ChargeCheck`, `ProgressAndChargeTest` | Stricter than before, at 2 s instead of 30. A cut is recorded after it and a heal before it, so neither widens an outage. Partitions of Raft ports alone are not judged. |
+| The fence in `Availability` | Stricter: only a lost disk excuses a restarted majority. |
+| `CalibrationForecastTest`, from 36 to 48 sites | Follows the product, which now warns below about 43 sites. Nothing pinned the new side of the limit, so the test also requires the warning at 40. |
+| The bound on an assumed spend in `SpendRecoveryTest` | One release looser than necessary, for every site once any doubt had an empty round. With `runOneRound` the bound is exact again. |
+| The discard in `OldDiskTest` | Sound. It restores the premise that the third replica lacks the entry, and no assertion changed. |
