@@ -1,20 +1,19 @@
 package org.nareva.client;
 
-import java.util.concurrent.TimeUnit;
-import io.grpc.Status;
-import io.grpc.MethodDescriptor;
-import io.grpc.Metadata;
-import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
-import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
-import io.grpc.ClientInterceptor;
-import io.grpc.ClientCall;
-import io.grpc.Channel;
-import io.grpc.CallOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +24,7 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -372,7 +372,8 @@ class GroupClientTest {
     }
   }
 
-  private static <Q, R> ClientCall<Q, R> observeClosure(ClientCall<Q, R> call, CountDownLatch closure) {
+  private static <Q, R> ClientCall<Q, R> observeClosure(
+      ClientCall<Q, R> call, CountDownLatch closure) {
     return new SimpleForwardingClientCall<>(call) {
       @Override
       public void start(Listener<R> listener, Metadata headers) {

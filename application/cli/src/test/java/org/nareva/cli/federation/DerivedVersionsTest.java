@@ -1,7 +1,5 @@
 package org.nareva.cli.federation;
 
-import org.nareva.config.Roster;
-import org.nareva.config.Member;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nareva.cli.federation.Consortium.runSuccessfully;
@@ -36,7 +34,9 @@ import org.nareva.aggregator.v1.RecoveryCommand;
 import org.nareva.aggregator.v1.ServedPrefix;
 import org.nareva.client.ModelReader;
 import org.nareva.config.Identity;
+import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
+import org.nareva.config.Roster;
 import org.nareva.documents.OperatorApprovals;
 import org.nareva.documents.VersionSignatures;
 import org.nareva.documents.Versions;
@@ -134,8 +134,7 @@ class DerivedVersionsTest {
     Version forged = leader.republishInitial(federation.getStartedConfig(leaderId).getIdentity());
     assertNoReplicaSigns(forged, "OPERATOR in the roster");
     federation.stopNode(leaderId);
-    ScriptedLeader successor =
-        findLeader();
+    ScriptedLeader successor = findLeader();
 
     waitUntil(() -> !successor.getState().getVersionsList().contains(forged.toByteString()));
     assertThat(federation.getLatestVersion().getNumber()).isZero();

@@ -1,6 +1,5 @@
 package org.nareva.cli.federation;
 
-import org.nareva.protocol.v1.RoundView;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -23,6 +22,7 @@ import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
+import org.nareva.protocol.v1.RoundView;
 
 class FaultySiteTest {
   private static final String SITE_ID = "region-0-site-0";

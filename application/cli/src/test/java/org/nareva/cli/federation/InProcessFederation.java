@@ -1,8 +1,5 @@
 package org.nareva.cli.federation;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.Set;
-import org.nareva.protocol.v1.Phase;
 import static org.assertj.core.api.Assertions.fail;
 
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
@@ -24,8 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -56,6 +55,7 @@ import org.nareva.model.Trainer;
 import org.nareva.privacy.Budget;
 import org.nareva.privacy.Release;
 import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
 import org.nareva.protocol.v1.Version;
@@ -184,8 +184,9 @@ final class InProcessFederation implements AutoCloseable {
                       event -> {
                         diagnostics.recordEvent(id, event);
                         RandomDelays.delayNode();
-aggregatorListener.accept(id, event);
-                      }, interceptors));
+                        aggregatorListener.accept(id, event);
+                      },
+                      interceptors));
         });
     // A node that missed its own renewal can fetch that roster in no other way.
     Roster installed = config.readRoster(config.getRosters().getInstalledFile());
@@ -325,7 +326,9 @@ aggregatorListener.accept(id, event);
         return value;
       }
       if (System.nanoTime() - endNanos > 0) {
-        fail("the condition did not hold within %s; last value: %s%s", TIMEOUT, value, FederationDiagnostics.describeOpenFederations());
+        fail(
+            "the condition did not hold within %s; last value: %s%s",
+            TIMEOUT, value, FederationDiagnostics.describeOpenFederations());
       }
       Thread.sleep(100);
     }

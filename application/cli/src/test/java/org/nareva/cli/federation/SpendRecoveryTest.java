@@ -21,7 +21,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.cli.CommandResult;
-import org.nareva.client.GroupClient;
 import org.nareva.client.NodeProber;
 import org.nareva.client.NodeStatuses;
 import org.nareva.client.RosterWatcher;
@@ -38,8 +37,6 @@ import org.nareva.keyholder.checkpoint.CheckpointFile;
 import org.nareva.privacy.Accountant;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.Hashes;
-import org.nareva.protocol.v1.ControlRequest;
-import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.SiteContact;
 import org.nareva.site.ledger.Ledger;
@@ -117,7 +114,10 @@ class SpendRecoveryTest {
     replaceData(Stream.concat(runningIds.stream(), Stream.of(REPLICA_ID)).toList(), "absent");
 
     assertThat(federation.awaitResult(1).hasRefusal()).isTrue();
-    assertThat(federation.payments).filteredOn(payment -> payment.round() == 1).hasSize(8).doesNotHaveDuplicates();
+    assertThat(federation.payments)
+        .filteredOn(payment -> payment.round() == 1)
+        .hasSize(8)
+        .doesNotHaveDuplicates();
     federation.startNode(siteIds.getFirst());
     assertThat(federation.awaitResult(3).getRefusal().getReason())
         .isEqualTo(Reason.BUDGET_EXHAUSTED);

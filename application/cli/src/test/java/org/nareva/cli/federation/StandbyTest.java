@@ -8,7 +8,6 @@ import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -138,7 +137,7 @@ class StandbyTest {
     federation.startNodes();
     federation.resumeTraining();
     federation.awaitPayments(1, SITE_COUNT);
-waitUntil(() -> federation.receiptCount.get() >= SITE_COUNT - 1);
+    waitUntil(() -> federation.receiptCount.get() >= SITE_COUNT - 1);
     return federation;
   }
 
@@ -149,7 +148,7 @@ waitUntil(() -> federation.receiptCount.get() >= SITE_COUNT - 1);
   }
 
   private void runOneRound(InProcessFederation federation, int round) throws Exception {
- assertThat(federation.runOneRound().getRound()).isEqualTo(round);
+    assertThat(federation.runOneRound().getRound()).isEqualTo(round);
     assertComplete(federation, round);
   }
 

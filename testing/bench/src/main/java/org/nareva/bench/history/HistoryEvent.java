@@ -109,8 +109,8 @@ public sealed interface HistoryEvent {
    * What preceded a {@link HeaderRecorded} in the site's process.
    *
    * @param paidAtMillis the ledger's time of the payment, which precedes the commit
-   * @param grantAgeMillis the age of the round's last grant at the payment, with its transit, or
-   *     -1 if there was no grant
+   * @param grantAgeMillis the age of the round's last grant at the payment, with its transit, or -1
+   *     if there was no grant
    * @param followsTrial whether a trial upload has passed since the previous payment
    */
   record PaymentObserved(
