@@ -9,6 +9,7 @@ import org.nareva.records.RecordSchema;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.FrozenTensors;
 import org.nareva.tensors.InvalidTensorFileException;
+import org.nareva.tensors.RunPlan;
 import org.nareva.tensors.TensorInfo;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -67,6 +68,7 @@ public record ModelDescription(
   public static void requirePublishable(TensorInfo model, @Nullable RecordSchema records)
       throws InvalidTensorFileException {
     FrozenTensors.requireTrainable(model);
+    var _ = RunPlan.find(model);
     ModelDescription description = find(model).orElse(null);
     if (description != null) {
       if (description.privacy != Privacy.NOISED && description.privacy != Privacy.PUBLIC) {

@@ -15,6 +15,7 @@ import org.nareva.tensors.FrozenTensors;
 import org.nareva.tensors.IntSource;
 import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.MetadataNumbers;
+import org.nareva.tensors.RunPlan;
 import org.nareva.tensors.Safetensors;
 import org.nareva.tensors.TensorFile;
 import org.nareva.tensors.TensorInfo;
@@ -196,6 +197,7 @@ public final class ServerOptimizer {
                 TensorNames.TIES_KEY,
                 TensorNames.ORDER_KEY,
                 FrozenTensors.METADATA_KEY,
+                RunPlan.METADATA_KEY,
                 FeatureMap.METADATA_KEY));
     return TensorInfo.of(model.layout(), inherited);
   }

@@ -22,8 +22,11 @@ public final class DeltaCode {
   /** A block's feedback: its step as an F32, and each rounding error as an I8. */
   public static final int FEEDBACK_SIZE = Float.BYTES + BLOCK_LENGTH;
 
-  /** Bounds a block's code, with the slack that the Rice code's 8-byte accesses need. */
-  public static final int MAX_BLOCK_SIZE = BLOCK_LENGTH + 4 * Long.BYTES;
+  /** The size of a verbatim block. A quantized one has at most about a byte a value. */
+  public static final int MAX_BLOCK_SIZE = Float.BYTES + BLOCK_LENGTH * Float.BYTES;
+
+  /** In place of a step, it precedes the block's new weights as F32. */
+  private static final float VERBATIM_MARKER = -1;
 
   private static final float ERRORS_PER_STEP = 254;
 
@@ -73,6 +76,21 @@ public final class DeltaCode {
     }
   }
 
+  /** As {@link #encodeBlock}, but the code has all of {@code weights} after the exact addition. */
+  public static void encodeVerbatimBlock(
+      float[] update, float[] weights, int start, int count, ByteBuffer code) {
+    code.putFloat(VERBATIM_MARKER);
+    for (int index = start; index < start + count; index++) {
+      if (update[index] != 0) {
+        weights[index] += update[index];
+      }
+      if (!Float.isFinite(weights[index])) {
+        throw new IllegalArgumentException("the update makes a weight " + weights[index]);
+      }
+      code.putFloat(weights[index]);
+    }
+  }
+
   /** Returns a buffer for codes. {@link #applyBlock} reads beyond its limit of {@code size}. */
   public static ByteBuffer allocateCode(int size) {
     return ByteBuffer.allocate(size + 2 * Long.BYTES).limit(size).order(ByteOrder.LITTLE_ENDIAN);
@@ -88,7 +106,13 @@ public final class DeltaCode {
       throw new IllegalArgumentException("the code ends before a block's step");
     }
     float step = code.getFloat();
-    if (step != 0) {
+    if (step == VERBATIM_MARKER) {
+      if (code.remaining() < count * Float.BYTES) {
+        throw new IllegalArgumentException("the code ends inside a verbatim block");
+      }
+      code.asFloatBuffer().get(weights, start, count);
+      code.position(code.position() + count * Float.BYTES);
+    } else if (step != 0) {
       code.position(
           RiceCode.decodeBlock(code.array(), code.position(), code.limit(), levels, 0, count));
       addLevels(levels, step, weights, start, count);

@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -46,13 +47,20 @@ public final class FrozenTensors {
    * chunk[0]}.
    */
   public void clearValues(float[] chunk, int start, int count) {
+    forEachRange(start, count, (from, end) -> Arrays.fill(chunk, from, end, 0));
+  }
+
+  void clearValues(double[] chunk, int start, int count) {
+    forEachRange(start, count, (from, end) -> Arrays.fill(chunk, from, end, 0));
+  }
+
+  private void forEachRange(int start, int count, BiConsumer<Integer, Integer> consumer) {
     int first = Objects.requireNonNullElse(endsByStart.floorKey(start), start);
     endsByStart
         .subMap(first, start + count)
         .forEach(
             (from, end) ->
-                Arrays.fill(
-                    chunk, Math.max(0, from - start), Math.clamp((long) end - start, 0, count), 0));
+                consumer.accept(Math.max(0, from - start), Math.clamp((long) end - start, 0, count)));
   }
 
   public static FrozenTensors parse(TensorInfo model) throws InvalidTensorFileException {
@@ -94,7 +102,7 @@ public final class FrozenTensors {
     }
   }
 
-  private static Set<String> parseNames(TensorInfo model) throws InvalidTensorFileException {
+  static Set<String> parseNames(TensorInfo model) throws InvalidTensorFileException {
     Set<String> names = new HashSet<>();
     String text = model.metadata().get(METADATA_KEY);
     if (text == null) {

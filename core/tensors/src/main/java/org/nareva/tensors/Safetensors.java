@@ -9,9 +9,11 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.nareva.tensors.SafetensorsHeader.Entry;
 import org.nareva.tensors.TensorLayout.Tensor;
 
@@ -56,7 +58,45 @@ public final class Safetensors {
     return header.metadata();
   }
 
+  /** As {@link #copyFloats}, without rounding F64 values. Zeroes the {@code frozen} ones. */
+  public static Map<String, String> copyDoubles(
+      InputStream input, long size, FrozenTensors frozen, FileDoubles target) throws IOException {
+    SafetensorsHeader header = SafetensorsHeader.read(input, size);
+    float[] floats = new float[CHUNK_VALUE_COUNT];
+    double[] values = new double[CHUNK_VALUE_COUNT];
+    readFloatChunks(
+        input,
+        header,
+        type ->
+            (chunk, index, count) -> {
+              if (type == DataType.F64) {
+                chunk.asDoubleBuffer().get(values, 0, count);
+              } else {
+                decodeFloats(type, chunk, floats, 0, count);
+                Arrays.setAll(values, i -> floats[i]);
+              }
+              frozen.clearValues(values, index, count);
+              target.write(index, values, count);
+            });
+    return header.metadata();
+  }
+
   private static void copyValues(InputStream input, SafetensorsHeader header, FloatSink target)
+      throws IOException {
+    float[] values = new float[CHUNK_VALUE_COUNT];
+    readFloatChunks(
+        input,
+        header,
+        type ->
+            (chunk, index, count) -> {
+              decodeFloats(type, chunk, values, 0, count);
+              target.write(index, values, 0, count);
+            });
+  }
+
+  /** Passes on the chunks of the floating-point tensors, with their indices in the flat vector. */
+  private static void readFloatChunks(
+      InputStream input, SafetensorsHeader header, Function<DataType, ChunkCopier> copiers)
       throws IOException {
     Map<String, Integer> startsByName = new HashMap<>();
     int valueCount = 0;
@@ -64,19 +104,13 @@ public final class Safetensors {
       startsByName.put(tensor.name(), valueCount);
       valueCount += tensor.getValueCount();
     }
-    float[] values = new float[Math.min(CHUNK_VALUE_COUNT, valueCount)];
     for (Entry entry : header.entries()) {
       Integer start = startsByName.get(entry.tensor().name());
       if (start == null) {
         input.skipNBytes(entry.getSize());
       } else {
-        readChunks(
-            input,
-            entry,
-            (chunk, index, count) -> {
-              decodeFloats(entry.type(), chunk, values, 0, count);
-              target.write(start + index, values, 0, count);
-            });
+        ChunkCopier copier = copiers.apply(entry.type());
+        readChunks(input, entry, (chunk, index, count) -> copier.copy(chunk, start + index, count));
       }
     }
   }

@@ -73,16 +73,6 @@ public final class WeightDifference {
         });
   }
 
-  /** As {@link #subtractModel}, for an {@code update} that is a change already. */
-  public void clearFrozen(FloatSource update, FloatSink target) throws IOException {
-    forEachPiece(
-        update,
-        (piece, values, _) -> {
-          frozen.clearValues(values, piece.start(), piece.count());
-          target.write(piece.start(), values, 0, piece.count());
-        });
-  }
-
   /** Rounds to nearest, ties to even. */
   public static short roundToBfloat16(float value) {
     int bits = Float.floatToRawIntBits(Math.clamp(value, -MAX_MAGNITUDE, MAX_MAGNITUDE));

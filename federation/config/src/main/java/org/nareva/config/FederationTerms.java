@@ -10,6 +10,7 @@ import org.nareva.privacy.Budget;
 import org.nareva.records.EvaluationSettings;
 import org.nareva.records.RecordSchema;
 import org.nareva.tensors.InvalidTensorFileException;
+import org.nareva.tensors.RunPlan;
 import org.nareva.tensors.TensorInfo;
 
 /** What a roster takes from a federation file besides its members. */
@@ -143,8 +144,9 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
     ConfigException.require(
         privacy.unit() == PrivacyUnit.HOSPITAL
             || optimizer != Optimizer.AVERAGING
-            || table.find("server_rate").isPresent(),
-        "server_rate is required for an own trainer under privacy.unit \"patient\"; set it to the learning rate divided by an average site's patient count");
+            || table.find("server_rate").isPresent()
+            || (initial != null && usesAdam(initial.tensors())),
+        "server_rate is required for an own trainer under privacy.unit \"patient\"; set it to the learning rate divided by an average site's patient count, or save model.initial with the optimizer Adam");
     return new Model(
         dimension,
         clipNorm,
@@ -155,6 +157,15 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
                 clipNorm, siteCount, privacy.budget().plannedRounds())),
         optimizer,
         initial);
+  }
+
+  /** Adam does not use server_rate. */
+  private static boolean usesAdam(TensorInfo model) {
+    try {
+      return RunPlan.find(model).filter(plan -> plan.optimizer() == RunPlan.Method.ADAM).isPresent();
+    } catch (InvalidTensorFileException e) {
+      throw new ConfigException("initial: " + e.getMessage(), e);
+    }
   }
 
   /** A running federation's file may be from a release that had defaults for every key. */

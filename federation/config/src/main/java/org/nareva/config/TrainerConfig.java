@@ -17,6 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param directory the command's working directory
  * @param readPaths further files and directories that the sandbox shows, read-only
+ * @param devices character devices that the sandbox passes through, such as those of a GPU
  * @param scratchMebibytes the size of the sandbox's {@code HOME}, besides the output
  * @param trialModel the model of the start-up trial, or null for version 0
  */
@@ -24,6 +25,7 @@ public record TrainerConfig(
     List<String> command,
     Path directory,
     List<Path> readPaths,
+    List<Path> devices,
     Map<String, String> environment,
     Sandbox sandbox,
     int scratchMebibytes,
@@ -56,6 +58,7 @@ public record TrainerConfig(
   public TrainerConfig {
     command = List.copyOf(command);
     readPaths = List.copyOf(readPaths);
+    devices = List.copyOf(devices);
     environment = Collections.unmodifiableMap(new TreeMap<>(environment));
     ConfigException.require(
         !command.isEmpty() && !command.getFirst().isBlank(),
@@ -76,6 +79,7 @@ public record TrainerConfig(
     table.put("directory", directory.toString());
     ArrayNode paths = table.putArray("read_paths");
     readPaths.forEach(path -> paths.add(path.toString()));
+    devices.forEach(path -> table.withArrayProperty("devices").add(path.toString()));
     environment.forEach((name, value) -> table.withObjectProperty("environment").put(name, value));
     table.put("sandbox", sandbox.name().toLowerCase(Locale.ROOT));
     table.put("scratch_mib", scratchMebibytes);
@@ -89,15 +93,18 @@ public record TrainerConfig(
     return new TrainerConfig(
         table.get("command").asArray().stream().map(TomlValue::asString).toList(),
         table.get("directory").asPath(),
-        table.getOrDefault("read_paths", List.of()).asArray().stream()
-            .map(TomlValue::asPath)
-            .toList(),
+        readPathList(table, "read_paths"),
+        readPathList(table, "devices"),
         table.readTable("environment", TrainerConfig::readEnvironment),
         table.get("sandbox", value -> value.convert(Sandbox::parse), Sandbox.BUBBLEWRAP),
         table.get(
             "scratch_mib", value -> value.asInt(0, Integer.MAX_VALUE), DEFAULT_SCRATCH_MEBIBYTES),
         table.find("trial_model").map(TomlValue::asPath).orElse(null),
         table.get("trial_timeout", TomlValue::asDuration, DEFAULT_TRIAL_TIMEOUT));
+  }
+
+  private static List<Path> readPathList(TomlTable table, String key) {
+    return table.getOrDefault(key, List.of()).asArray().stream().map(TomlValue::asPath).toList();
   }
 
   private static Map<String, String> readEnvironment(TomlTable table) {

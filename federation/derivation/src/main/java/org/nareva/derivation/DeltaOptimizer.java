@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.nareva.documents.DeltaFile;
 import org.nareva.documents.HashedFile;
 import org.nareva.masking.Segment;
@@ -32,7 +33,7 @@ import org.nareva.tensors.TensorInfo;
  * The server step of a supplied model. It quantizes the mean update with a {@link DeltaCode}, and
  * adds the result to the previous weights. It works on files, by segment, on all cores.
  *
- * <p>The optimizer state has only the code's feedback, in one I8 tensor. A run starts without any.
+ * <p>The optimizer state is one I8 tensor with each block's feedback, and the moments of a {@link PlannedStep}. A run starts without any.
  */
 public final class DeltaOptimizer {
   /** The paths of a version's model files. */
@@ -53,6 +54,8 @@ public final class DeltaOptimizer {
   private final FileChannel previousState;
   private final FrozenTensors frozen;
   private final UpdateSource updates;
+  private final Optional<PlannedStep> plannedStep;
+  private final int blockStateSize;
   private final byte[] stateHeader;
   private final boolean hasFeedback;
 
@@ -60,15 +63,18 @@ public final class DeltaOptimizer {
       TensorFile previousWeights,
       FileChannel previousState,
       TensorInfo stateInfo,
-      UpdateSource updates)
+      UpdateSource updates,
+      Optional<PlannedStep> plannedStep)
       throws IOException {
     this.previousWeights = previousWeights;
     this.previousState = previousState;
     this.updates = updates;
+    this.plannedStep = plannedStep;
+    blockStateSize = DeltaCode.FEEDBACK_SIZE + plannedStep.map(PlannedStep::getMomentsSize).orElse(0);
     frozen = FrozenTensors.parse(previousWeights);
     int length = previousWeights.getLength();
-    stateHeader = createStateHeader(Math.ceilDiv(length, DeltaCode.BLOCK_LENGTH));
-    hasFeedback = ownsState(stateInfo) && previousState.size() > createStateHeader(0).length;
+    stateHeader = createStateHeader(Math.ceilDiv(length, DeltaCode.BLOCK_LENGTH), blockStateSize);
+    hasFeedback = ownsState(stateInfo) && previousState.size() > createStateHeader(0, DeltaCode.FEEDBACK_SIZE).length;
     if (hasFeedback && previousState.size() != stateHeader.length + computeFeedbackSize(length)) {
       throw new InvalidTensorFileException(
           "the optimizer state has %d bytes, which does not match %d weights"
@@ -86,7 +92,7 @@ public final class DeltaOptimizer {
   }
 
   static void writeInitialState(OutputStream output) throws IOException {
-    output.write(createStateHeader(0));
+    output.write(createStateHeader(0, DeltaCode.FEEDBACK_SIZE));
   }
 
   /**
@@ -98,6 +104,7 @@ public final class DeltaOptimizer {
       ModelPaths previousPaths,
       int dimension,
       UpdateSource updates,
+      PlannedStep.RoundFacts round,
       ModelDescription description,
       ModelPaths next,
       Path deltaFile)
@@ -109,6 +116,10 @@ public final class DeltaOptimizer {
             "the model has %d weights, expected %d".formatted(weights.getLength(), dimension));
       }
       TensorInfo info = description.attachToInfo(ServerOptimizer.inheritInfo(weights));
+      Optional<PlannedStep> plannedStep = PlannedStep.find(weights, round);
+      if (plannedStep.isPresent()) {
+        info = plannedStep.get().getProgress().attachTo(info);
+      }
       DeltaHeader.Builder header =
           DeltaHeader.newBuilder()
               .setBaseWeights(previous.getWeights())
@@ -117,7 +128,7 @@ public final class DeltaOptimizer {
         header.setBaseDelta(previous.getDelta());
       }
       return new DeltaOptimizer(
-              weights, state, TensorFile.readInfo(previousPaths.optimizerState()), updates)
+              weights, state, TensorFile.readInfo(previousPaths.optimizerState()), updates, plannedStep)
           .writeFiles(header.build(), next, deltaFile)
           .setRiskCalibration(RiskCalibration.fromWeights(info).getLabel())
           .build();
@@ -157,7 +168,7 @@ public final class DeltaOptimizer {
     var encoder = new DeltaCode();
     float[] update = new float[Segment.CHUNK_LENGTH];
     float[] weights = new float[Segment.CHUNK_LENGTH];
-    ByteBuffer feedback = allocateBuffer(BLOCKS_PER_CHUNK * DeltaCode.FEEDBACK_SIZE);
+    ByteBuffer feedback = allocateBuffer(BLOCKS_PER_CHUNK * blockStateSize);
     ByteBuffer code = DeltaCode.allocateCode(BLOCKS_PER_CHUNK * DeltaCode.MAX_BLOCK_SIZE);
     ByteString.Output output = ByteString.newOutput(segment.length() / 3 + 1);
     for (int start = segment.start(); start < segment.end(); start += update.length) {
@@ -176,7 +187,11 @@ public final class DeltaOptimizer {
       code.clear();
       for (int offset = 0; offset < count; offset += DeltaCode.BLOCK_LENGTH) {
         int blockLength = Math.min(DeltaCode.BLOCK_LENGTH, count - offset);
-        encoder.encodeBlock(update, weights, offset, blockLength, feedback, code);
+        if (plannedStep.isPresent()) {
+          plannedStep.get().encodeBlock(encoder, start + offset, update, weights, offset, blockLength, feedback, code);
+        } else {
+          encoder.encodeBlock(update, weights, offset, blockLength, feedback, code);
+        }
       }
       output.write(code.array(), code.arrayOffset(), code.position());
       ChannelChunks.writeFully(nextState, feedbackOffset, feedback.flip());
@@ -185,13 +200,13 @@ public final class DeltaOptimizer {
     return output.toByteString().toByteArray();
   }
 
-  private static byte[] createStateHeader(int blockCount) throws IOException {
+  private static byte[] createStateHeader(int blockCount, int blockSize) throws IOException {
     return Safetensors.createByteHeader(
-        FEEDBACK_TENSOR, List.of(blockCount, DeltaCode.FEEDBACK_SIZE), STATE_METADATA);
+        FEEDBACK_TENSOR, List.of(blockCount, blockSize), STATE_METADATA);
   }
 
-  private static long computeFeedbackSize(int valueCount) {
-    return (long) Math.ceilDiv(valueCount, DeltaCode.BLOCK_LENGTH) * DeltaCode.FEEDBACK_SIZE;
+  private long computeFeedbackSize(int valueCount) {
+    return (long) Math.ceilDiv(valueCount, DeltaCode.BLOCK_LENGTH) * blockStateSize;
   }
 
   private static ByteBuffer allocateBuffer(int size) {

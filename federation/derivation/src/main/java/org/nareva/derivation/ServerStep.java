@@ -154,6 +154,9 @@ public final class ServerStep {
         previousPaths,
         settings.dimension(),
         this::openUpdate,
+        new PlannedStep.RoundFacts(
+            getUpdateScale() * calibration.getStandardDeviation(siteCount),
+            listedTurnout.remainingRounds()),
         description,
         nextPaths,
         deltaFile);
@@ -163,7 +166,7 @@ public final class ServerStep {
    * Returns the server rate times the mean update, for one thread to read {@code segment} by chunk.
    */
   private FloatSource openUpdate(Segment segment) throws IOException {
-    float scale = (float) (settings.serverRate() * getUnit() / rosterWeight);
+    float scale = getUpdateScale();
     if (calibration.sumRange() == SumRange.ROTATED) {
       return new RotatedTotal(aggregate).restoreSegment(segment, scale);
     }
@@ -196,6 +199,10 @@ public final class ServerStep {
               rosterWeight,
               calibration.getStandardDeviation(siteCount));
     }
+  }
+
+  private float getUpdateScale() {
+    return (float) (settings.serverRate() * getUnit() / rosterWeight);
   }
 
   private double getUnit() {

@@ -2,6 +2,7 @@ package org.nareva.derivation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -26,6 +27,7 @@ import org.nareva.tensors.FloatSource;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.FrozenTensors;
 import org.nareva.tensors.InvalidTensorFileException;
+import org.nareva.tensors.RunPlan;
 import org.nareva.tensors.Safetensors;
 import org.nareva.tensors.TensorLayout;
 import org.nareva.tensors.TensorLayout.Tensor;
@@ -35,11 +37,14 @@ class DeltaOptimizerTest {
   private static final ModelDescription DESCRIPTION =
       new ModelDescription("test", ModelDescription.Privacy.NOISED, null);
 
+  private static final double NOISE_DEVIATION = 0.5;
+
   private final Random random = new Random(1);
   @TempDir Path directory;
   private Version version = Version.getDefaultInstance();
   private int number;
   private int dimension;
+  private int plannedRounds = 20;
 
   @ParameterizedTest
   @CsvSource({"1", "4095", "4097", "32769", "2097157"})
@@ -141,6 +146,95 @@ class DeltaOptimizerTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"momentum, 0.9, 2.0", "adam, 0.6, 0.01"})
+  void optimizerFollowsItsFormulaAcrossSegments(String name, double momentum, double tolerance)
+      throws IOException {
+    int length = Segment.LENGTH + 5000;
+    startPlannedRun(TensorLayout.ofVector("w", length), "{'optimizer':'" + name + "'}");
+    double[] expected = new double[length];
+    double[] velocities = new double[length];
+    double[] squareSums = new double[length];
+    for (int step = 1; step <= 5; step++) {
+      float[] update = createVector(length, index -> index % 3 - 1 + 0.5 * random.nextGaussian());
+      double rate = 0.08 / Math.sqrt(plannedRounds) * (1 - (step - 1.0) / plannedRounds);
+      for (int index = 0; index < length; index++) {
+        velocities[index] = momentum * velocities[index] + update[index];
+        squareSums[index] += update[index] * update[index];
+        double change = momentum * velocities[index] + update[index];
+        double mean = change * (1 - momentum) / (1 - Math.pow(momentum, step + 1));
+        double scale = Math.max(NOISE_DEVIATION, Math.sqrt(squareSums[index] / step));
+        expected[index] += name.equals("adam") ? rate * mean / scale : change;
+      }
+      applyUpdate(update);
+    }
+
+    float[] weights = readWeights();
+    Arrays.setAll(expected, index -> Math.abs(expected[index] - weights[index]));
+    assertThat(Arrays.stream(expected).max().orElseThrow()).isLessThan(tolerance);
+    assertThat(weights[length - length % 3 - 1]).isGreaterThan((float) (2 * tolerance));
+  }
+
+  @Test
+  void statisticsAreExactAndChangeOnlyInTheirPhases() throws IOException {
+    plannedRounds = 40;
+    startPlannedRun(
+        new TensorLayout(
+            List.of(
+                new Tensor("counts", List.of(5000)),
+                new Tensor("norms", List.of(1)),
+                new Tensor("weight", List.of(1)))),
+        "{'optimizer':'adam','learning_rate':0.25,'momentum':0,'statistics_phases':2,"
+            + "'statistics':{'counts':[0,0],'norms':[1,2]}}");
+    int[][] roundCounts = {{1, 0, 0}, {2, 0, 0}, {2, 1, 0}, {2, 2, 0}, {2, 3, 1}, {2, 4, 2}};
+
+    for (int[] counts : roundCounts) {
+      applyUpdate(createVector(dimension, index -> index + 1));
+
+      float[] weights = readWeights();
+      for (int index : new int[] {0, 4095, 4999, 5000}) {
+        double expected = (index + 1) * Math.sqrt(counts[index / 5000]) / NOISE_DEVIATION;
+        assertThat((double) weights[index]).isCloseTo(expected, withinPercentage(1e-4));
+      }
+      assertThat(weights[5001]).isCloseTo(0.25f * counts[2], withinPercentage(1));
+      Path result = directory.resolve("result-" + number);
+      assertThat(DeltaFile.applyDelta(getPaths(number - 1).weights(), getDeltaFile(), result))
+          .isEqualTo(version.getWeights());
+    }
+    assertThat(RunPlan.Progress.find(Safetensors.readFloats(getPaths(number).weights())))
+        .contains(new RunPlan.Progress(6, 2));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      {'optimizer':'sgd'}                                 | sgd
+      {'rate':1}                                          | rate
+      {'learning_rate':1}                                 | learning_rate needs
+      {'optimizer':'adam','momentum':1}                   | momentum needs
+      {'statistics':{'w':[0,1]}}                          | from 0 to statistics_phases
+      {'statistics_phases':1,'statistics':{'other':[0,0]}} | "other", which is frozen or not
+      {'round_config':[1]}                                | run_plan is invalid
+      """)
+  void invalidPlanCannotBePublished(String plan, String message) throws IOException {
+    startPlannedRun(TensorLayout.ofVector("w", 2), plan);
+    FloatTensors model = Safetensors.readFloats(getPaths(0).weights());
+
+    assertThatThrownBy(() -> ModelDescription.requirePublishable(model, null))
+        .isInstanceOf(InvalidTensorFileException.class)
+        .hasMessageContaining(message);
+  }
+
+  private void startPlannedRun(TensorLayout layout, String plan) throws IOException {
+    startRun(
+        layout,
+        new float[layout.getValueCount()],
+        Map.of(RunPlan.METADATA_KEY, plan.replace('\'', '"')));
+  }
+
   @Test
   void infiniteUpdateIsRefused() throws IOException {
     startRun(TensorLayout.ofVector("w", 2), new float[2], Map.of());
@@ -195,6 +289,7 @@ class DeltaOptimizerTest {
             getPaths(number - 1),
             dimension,
             _ -> FloatSource.wrap(update),
+            new PlannedStep.RoundFacts(NOISE_DEVIATION, plannedRounds - number),
             DESCRIPTION,
             getPaths(number),
             getDeltaFile());

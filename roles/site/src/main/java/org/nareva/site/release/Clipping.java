@@ -2,10 +2,10 @@ package org.nareva.site.release;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import org.nareva.config.Member;
 import org.nareva.masking.Keystream;
 import org.nareva.masking.Mask;
-import org.nareva.masking.Ring;
 import org.nareva.masking.Segment;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.RandomRounding;
@@ -13,6 +13,7 @@ import org.nareva.privacy.Release;
 import org.nareva.privacy.Rotation;
 import org.nareva.privacy.SiteSum;
 import org.nareva.privacy.SumBounds;
+import org.nareva.tensors.DoubleSource;
 import org.nareva.tensors.FloatSource;
 import org.nareva.tensors.SegmentPool;
 import org.slf4j.Logger;
@@ -28,7 +29,7 @@ public final class Clipping {
   private static final String DITHER_LABEL = "nareva/release-dither/v1";
 
   private interface ChunkNorm {
-    double computeSquaredNorm(float[] values, int count);
+    double computeSquaredNorm(int start, int count) throws IOException;
   }
 
   private Clipping() {}
@@ -37,7 +38,15 @@ public final class Clipping {
   public static RoundedUpdate clipUpdate(FloatSource update, double clipNorm, double weight)
       throws IOException {
     int dimension = update.getLength();
-    double squaredNorm = computeSquaredNorm(update, Release::computeSquaredNorm);
+    double squaredNorm = computeSquaredNorm(
+            dimension,
+            maxCount -> {
+              float[] values = new float[maxCount];
+              return (start, count) -> {
+                update.read(start, values, 0, count);
+                return Release.computeSquaredNorm(values, count);
+              };
+            });
     double scale = Release.computeScale(dimension, squaredNorm, clipNorm, weight);
     Keystream random = Keystream.createSecret();
     while (true) {
@@ -77,8 +86,16 @@ public final class Clipping {
 
   /** Bounds the sum of an own trainer that is trusted to have clipped each patient's term. */
   public static RoundedUpdate projectTrustedSum(
-      FloatSource sum, Calibration calibration, double clipNorm, Member site) throws IOException {
-    double squaredNorm = computeSquaredNorm(sum, Clipping::sumSquares);
+      DoubleSource sum, Calibration calibration, double clipNorm, Member site) throws IOException {
+    double squaredNorm = computeSquaredNorm(
+            sum.getLength(),
+            maxCount -> {
+              double[] values = new double[maxCount];
+              return (start, count) -> {
+                sum.read(start, values, 0, count);
+                return SumBounds.sumSquares(values, 0, count);
+              };
+            });
     var bounds =
         new SumBounds(calibration, site.maxPatientCount(), site.weight() / clipNorm, squaredNorm);
     var rotation = new Rotation(Release.getLength(sum.getLength()));
@@ -119,31 +136,15 @@ public final class Clipping {
         source, dimension, /* hasQuotients= */ true, Keystream.createSecret());
   }
 
-  private static double[] readSpan(FloatSource source, Rotation.Span span) throws IOException {
+  /** Reads zeros beyond the end of {@code source}. */
+  private static double[] readSpan(DoubleSource source, Rotation.Span span) throws IOException {
     double[] values = new double[span.length()];
-    float[] chunk = new float[Math.min(Segment.CHUNK_LENGTH, values.length)];
-    for (int position = 0; position < values.length; position += chunk.length) {
-      int count = Math.min(chunk.length, values.length - position);
-      readPadded(source, span.start() + position, count, chunk);
-      for (int index = 0; index < count; index++) {
-        values[position + index] = chunk[index];
-      }
+    int storedCount = Math.clamp(source.getLength() - span.start(), 0, values.length);
+    for (int position = 0; position < storedCount; position += Segment.CHUNK_LENGTH) {
+      int count = Math.min(Segment.CHUNK_LENGTH, storedCount - position);
+      source.read(span.start() + position, values, position, count);
     }
     return values;
-  }
-
-  /** Has the accuracy that the patient unit's proof assumes. */
-  private static double sumSquares(float[] values, int count) {
-    double[] blockNorms = new double[Math.ceilDiv(count, Ring.DEGREE)];
-    double[] block = new double[Ring.DEGREE];
-    for (int start = 0; start < count; start += block.length) {
-      int length = Math.min(block.length, count - start);
-      for (int index = 0; index < length; index++) {
-        block[index] = values[start + index];
-      }
-      blockNorms[start / block.length] = SumBounds.sumSquares(block, 0, length);
-    }
-    return SumBounds.addPairwise(blockNorms);
   }
 
   private static RoundedUpdate.Source createRounding(
@@ -160,36 +161,36 @@ public final class Clipping {
     };
   }
 
-  /** Throws IllegalStateException if a value is NaN or infinite. */
-  private static double computeSquaredNorm(FloatSource source, ChunkNorm chunkNorm)
+  /**
+   * Throws IllegalStateException if a value is NaN or infinite. {@code chunkNorms} creates one
+   * thread's function for chunks of at most the given length.
+   */
+  private static double computeSquaredNorm(int length, IntFunction<ChunkNorm> chunkNorms)
       throws IOException {
     double[] segmentNorms =
-        SegmentPool.map(
-                Segment.split(source.getLength()),
-                segment -> computeSquaredNorm(source, segment, chunkNorm))
+        SegmentPool.map(Segment.split(length), segment -> computeSquaredNorm(segment, chunkNorms))
             .stream()
             .mapToDouble(Double::doubleValue)
             .toArray();
     double squaredNorm = SumBounds.addPairwise(segmentNorms);
-    // No sum of squared floats overflows a double.
+    // Neither floats nor a sum of clipped terms overflow a double.
     if (!Double.isFinite(squaredNorm)) {
       throw new IllegalStateException(
-          "the update does not consist of " + source.getLength() + " finite values");
+          "the update does not consist of " + length + " finite values");
     }
     return squaredNorm;
   }
 
-  private static double computeSquaredNorm(FloatSource source, Segment segment, ChunkNorm chunkNorm)
+  private static double computeSquaredNorm(Segment segment, IntFunction<ChunkNorm> chunkNorms)
       throws IOException {
-    float[] values = new float[Math.min(Segment.CHUNK_LENGTH, segment.length())];
-    double[] chunkNorms = new double[Math.ceilDiv(segment.length(), values.length)];
-    for (int chunk = 0; chunk < chunkNorms.length; chunk++) {
-      int start = segment.start() + chunk * values.length;
-      int count = Math.min(values.length, segment.end() - start);
-      source.read(start, values, 0, count);
-      chunkNorms[chunk] = chunkNorm.computeSquaredNorm(values, count);
+    int maxCount = Math.min(Segment.CHUNK_LENGTH, segment.length());
+    ChunkNorm chunkNorm = chunkNorms.apply(maxCount);
+    double[] terms = new double[Math.ceilDiv(segment.length(), maxCount)];
+    for (int chunk = 0; chunk < terms.length; chunk++) {
+      int start = segment.start() + chunk * maxCount;
+      terms[chunk] = chunkNorm.computeSquaredNorm(start, Math.min(maxCount, segment.end() - start));
     }
-    return SumBounds.addPairwise(chunkNorms);
+    return SumBounds.addPairwise(terms);
   }
 
   /** Reads zeros beyond the end of {@code source}. */

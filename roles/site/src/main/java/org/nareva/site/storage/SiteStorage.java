@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.nareva.config.NodeConfig;
+import org.nareva.config.PrivacyUnit;
 import org.nareva.site.SiteProcess;
 import org.nareva.site.training.TrainerProcess;
 import org.nareva.storage.DurableFiles;
@@ -54,7 +55,11 @@ public final class SiteStorage {
 
   private long getVectorsSize() {
     long vectorSize = (long) Float.BYTES * config.getRoster().getSettings().dimension();
-    return config.getTrainer().isPresent() ? 2 * vectorSize : vectorSize;
+    if (config.getTrainer().isEmpty()) {
+      return vectorSize;
+    }
+    // The output is in F64 under the patient unit.
+    return (config.getRoster().getSettings().unit() == PrivacyUnit.PATIENT ? 3 : 2) * vectorSize;
   }
 
   private boolean hasSpace(long size) {

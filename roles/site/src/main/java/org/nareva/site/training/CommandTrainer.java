@@ -11,6 +11,7 @@ import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,13 +25,16 @@ import org.nareva.config.PrivacyUnit;
 import org.nareva.config.RecordsConfig;
 import org.nareva.config.Settings;
 import org.nareva.config.TrainerConfig;
-import org.nareva.masking.Segment;
 import org.nareva.records.Snapshot;
 import org.nareva.records.TimeBudget;
 import org.nareva.site.records.SnapshotStore;
 import org.nareva.site.storage.SiteStorage;
 import org.nareva.storage.DurableFiles;
+import org.nareva.tensors.ChannelChunks;
+import org.nareva.tensors.DoubleSource;
+import org.nareva.tensors.FileDoubles;
 import org.nareva.tensors.FileFloats;
+import org.nareva.tensors.FrozenTensors;
 import org.nareva.tensors.FloatSource;
 import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.Safetensors;
@@ -50,6 +54,12 @@ public final class CommandTrainer implements StreamingTrainer {
 
   /** A trainer written for the hospital unit does not set it, and clips no patient. */
   private static final String PATIENT_SUM_KEY = "patient_sum";
+
+  private interface OutputCopier {
+    /** Returns the metadata of the safetensors file {@code input}. */
+    Map<String, String> copyValues(InputStream input, long size, FileChannel target)
+        throws IOException;
+  }
 
   private final NodeConfig node;
   private final TrainerConfig config;
@@ -81,15 +91,46 @@ public final class CommandTrainer implements StreamingTrainer {
   @Override
   public FloatSource streamUpdate(TrainingInput model, long round, TimeBudget budget)
       throws IOException, InterruptedException {
+    int length = model.getValues().getLength();
+    var update =
+        new FileFloats(
+            runCommand(
+                model,
+                round,
+                budget,
+                Float.BYTES,
+                (input, size, file) ->
+                    Safetensors.copyFloats(input, size, new FileFloats(file, 0, length))),
+            0,
+            length);
+    new WeightDifference(model, model.getValues()).subtractModel(update, update);
+    return update;
+  }
+
+  /** Returns the patient unit's sum, which can be read until {@code model} is closed. */
+  DoubleSource streamSum(TrainingInput model, long round) throws IOException, InterruptedException {
+    int length = model.getValues().getLength();
+    FrozenTensors frozen = FrozenTensors.parse(model);
+    OutputCopier copier =
+        (input, size, file) ->
+            Safetensors.copyDoubles(input, size, frozen, new FileDoubles(file, length));
+    return new FileDoubles(
+        runCommand(model, round, TimeBudget.createUnlimited(), Double.BYTES, copier), length);
+  }
+
+  /** Returns the file in which {@code copier} has stored values of {@code valueSize} bytes. */
+  private FileChannel runCommand(
+      TrainingInput model, long round, TimeBudget budget, int valueSize, OutputCopier copier)
+      throws IOException, InterruptedException {
     try (var run = new RunDirectory(directory)) {
-      FileFloats update = prepareFiles(run, model, round);
+      FileChannel update = prepareFiles(run, model, round, valueSize);
       ProcessBuilder builder =
           createBuilder(sandbox.createCommand(run, TrainerProcess.wrapCommand(config.command())));
       builder.environment().putAll(createRunEnvironment(run, round, budget));
       return TrainerProcess.run(
               builder,
               getLogFile(node, round),
-              (input, size) -> readUpdate(input, size, model, update))
+              (input, size) -> readOutput(input, size, model, copier, update))
           .orElseThrow(() -> new IOException("the command wrote no regular file at NAREVA_OUTPUT"));
     } catch (IOException | InterruptedException e) {
       if (e instanceof TrainerSetupException && round != TrainerTrial.ROUND) {
@@ -123,7 +164,7 @@ public final class CommandTrainer implements StreamingTrainer {
    * Writes the input, and returns the file for the update. That has no name, and takes its space
    * before the command starts, so that a full disk cannot fail the run.
    */
-  private static FileFloats prepareFiles(RunDirectory run, TrainingInput model, long round)
+  private static FileChannel prepareFiles(RunDirectory run, TrainingInput model, long round, int valueSize)
       throws TrainerSetupException {
     try {
       run.createDirectory();
@@ -138,12 +179,13 @@ public final class CommandTrainer implements StreamingTrainer {
           model.addResource(
               FileChannel.open(
                   run.getPath().resolve("update"), CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE));
-      var update = new FileFloats(channel, 0, model.getValues().getLength());
-      float[] zeros = new float[Segment.CHUNK_LENGTH];
-      for (int start = 0; start < update.length(); start += zeros.length) {
-        update.write(start, zeros, 0, Math.min(zeros.length, update.length() - start));
+      long size = (long) valueSize * model.getValues().getLength();
+      ByteBuffer zeros = ByteBuffer.allocate(ChannelChunks.MAX_SIZE);
+      for (long position = 0; position < size; position += zeros.capacity()) {
+        zeros.clear().limit((int) Math.min(zeros.capacity(), size - position));
+        ChannelChunks.writeFully(channel, position, zeros);
       }
-      return update;
+      return channel;
     } catch (IOException failure) {
       throw new TrainerSetupException(failure);
     }
@@ -181,8 +223,7 @@ public final class CommandTrainer implements StreamingTrainer {
     return environment;
   }
 
-  private FloatSource readUpdate(
-      InputStream pipe, long size, TrainingInput model, FileFloats update) throws IOException {
+  private FileChannel readOutput(InputStream pipe, long size, TrainingInput model, OutputCopier copier, FileChannel update) throws IOException {
     var input = new BufferedInputStream(pipe);
     Map<String, String> metadata;
     try {
@@ -195,16 +236,12 @@ public final class CommandTrainer implements StreamingTrainer {
       if (!layout.equals(model.layout())) {
         throw new IOException("NAREVA_OUTPUT has a floating-point tensor that the model lacks");
       }
-      metadata = Safetensors.copyFloats(input, size, update);
+      metadata = copier.copyValues(input, size, update);
     } catch (InvalidTensorFileException _) {
       throw new IOException("NAREVA_OUTPUT is not a valid safetensors file");
     }
-    var difference = new WeightDifference(model, model.getValues());
-    if (node.getRoster().getSettings().unit() == PrivacyUnit.HOSPITAL) {
-      difference.subtractModel(update, update);
-    } else if (metadata.containsKey(PATIENT_SUM_KEY)) {
-      difference.clearFrozen(update, update);
-    } else {
+    if (node.getRoster().getSettings().unit() == PrivacyUnit.PATIENT
+        && !metadata.containsKey(PATIENT_SUM_KEY)) {
       throw new IOException(
           "under the patient unit, NAREVA_OUTPUT must be a sum of clipped updates, with the metadata key "
               + PATIENT_SUM_KEY

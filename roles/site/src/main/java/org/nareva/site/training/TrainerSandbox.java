@@ -31,6 +31,9 @@ public final class TrainerSandbox {
   /** A tmpfs takes memory that the kernel does not attribute to the trainer. */
   private static final String TMPFS_SIZE = Long.toString(1L << 30);
 
+  private static final int FILE_TYPE_MASK = 0xf000;
+  private static final int CHARACTER_DEVICE = 0x2000;
+
   private static final List<String> ISOLATION_OPTIONS =
       List.of(
           "--unshare-all",
@@ -100,6 +103,22 @@ public final class TrainerSandbox {
     }
     snapshotDirectory.ifPresent(
         path -> prefix.addAll(List.of("--ro-bind", path.toString(), path.toString())));
+    for (Path device : config.devices()) {
+      requireCharacterDevice(device);
+      prefix.addAll(List.of("--dev-bind", device.toString(), device.toString()));
+    }
+    if (!config.devices().isEmpty()) {
+      prefix.addAll(List.of("--ro-bind-try", "/sys", "/sys")); // Drivers find their devices there.
+    }
+  }
+
+  /** A file, a directory or a disk would be writable, and could hold the site's keys. */
+  private static void requireCharacterDevice(Path path) throws IOException {
+    if (!Files.exists(path)
+        || ((int) Files.getAttribute(path, "unix:mode") & FILE_TYPE_MASK) != CHARACTER_DEVICE) {
+      throw new ConfigException(
+          "trainer.devices names " + path + ", which is not a character device such as /dev/nvidia0");
+    }
   }
 
   /** Throws if a snapshot of the site's records would give the sandbox the node's keys or data. */

@@ -32,6 +32,7 @@ import org.nareva.site.ledger.TrainingOutcome;
 import org.nareva.site.release.Clipping;
 import org.nareva.site.release.ReleaseSchedule;
 import org.nareva.site.release.RoundedUpdate;
+import org.nareva.tensors.DoubleSource;
 import org.nareva.tensors.FloatSource;
 import org.nareva.tensors.FrozenTensors;
 import org.nareva.tensors.InvalidTensorFileException;
@@ -259,7 +260,9 @@ public final class Training implements AutoCloseable {
           "under the patient unit, an own trainer needs model.optimizer \"averaging\", and trust_trainer_clipping = true in policy.toml");
     }
     return Clipping.projectTrustedSum(
-        computeUpdate(model, round, TimeBudget.createUnlimited()),
+        plan.trainer() instanceof CommandTrainer command
+            ? command.streamSum(model, round)
+            : DoubleSource.widen(computeUpdate(model, round, TimeBudget.createUnlimited())),
         calibration,
         settings.clipNorm(),
         config.getSelf());

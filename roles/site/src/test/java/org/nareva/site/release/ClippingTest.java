@@ -23,6 +23,7 @@ import org.nareva.privacy.Query;
 import org.nareva.privacy.Rotation;
 import org.nareva.privacy.SizeClasses;
 import org.nareva.privacy.SumRange;
+import org.nareva.tensors.DoubleSource;
 import org.nareva.tensors.FloatSource;
 
 class ClippingTest {
@@ -104,7 +105,7 @@ class ClippingTest {
 
     long[] rounded =
         RoundedUpdates.readValues(
-            Clipping.projectTrustedSum(FloatSource.wrap(sum), calibration, 1, site),
+            Clipping.projectTrustedSum(DoubleSource.widen(FloatSource.wrap(sum)), calibration, 1, site),
             DIMENSION,
             calibration.quantizationStep());
 
@@ -116,7 +117,7 @@ class ClippingTest {
         .isCloseTo(-800, withinPercentage(0.01));
     sum[Segment.LENGTH] = Float.POSITIVE_INFINITY;
     assertThatIllegalStateException()
-        .isThrownBy(() -> Clipping.projectTrustedSum(FloatSource.wrap(sum), calibration, 1, site));
+        .isThrownBy(() -> Clipping.projectTrustedSum(DoubleSource.widen(FloatSource.wrap(sum)), calibration, 1, site));
   }
 
   private static long[] readValues(RoundedUpdate update, int dimension) throws IOException {

@@ -8,6 +8,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -393,6 +396,24 @@ class CommandTrainerTest {
   }
 
   @Test
+  void sandboxPassesListedDevicesThrough() throws Exception {
+    Files.createSymbolicLink(directory.resolve("device"), Path.of("/dev/zero"));
+    String script = "head -c 1 ../device >/dev/null; echo >../device; " + COPY_TRAINED;
+    NodeConfig site = createSite("bubblewrap", script, "devices = ['device']");
+
+    assertThat(runTrial(site).trainer().computeUpdate(MODEL, 1, TimeBudget.createUnlimited()))
+        .containsExactly(0.5f, 0, -2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"records.csv", "code", "missing"})
+  void sandboxRefusesAnyOtherPathAsADevice(String path) throws Exception {
+    NodeConfig site = createSite("bubblewrap", COPY_TRAINED, "devices = ['" + path + "']");
+
+    assertThatThrownBy(() -> runTrial(site)).hasMessageContaining("not a character device");
+  }
+
+  @Test
   void patientUnitNeedsADeclaredSumAndTheSitesTrust() throws Exception {
     extraSettings = "privacy.unit = 'patient'\nmodel.server_rate = 1\n";
     NodeConfig site =
@@ -402,13 +423,39 @@ class CommandTrainerTest {
     writeModel(
         "trained",
         new FloatTensors(MODEL.layout(), new float[] {7, 8, 9}, Map.of("patient_sum", "true")));
-    assertThat(runTrial(site).trainer().computeUpdate(MODEL, 1, TimeBudget.createUnlimited()))
-        .containsExactly(7, 8, 9);
+    assertThat(readSum(site, MODEL)).containsExactly(7, 8, 9);
 
     Path policy = site.getFile().resolveSibling("policy.toml");
     Files.writeString(policy, Files.readString(policy).replace("true", "false"));
     assertThatThrownBy(() -> runTrial(NodeConfig.load(site.getFile())))
         .hasMessageContaining("trust_trainer_clipping");
+  }
+
+  @Test
+  void patientSumKeepsDoublePrecisionAndOmitsFrozenTensors() throws Exception {
+    extraSettings = "privacy.unit = 'patient'\nmodel.server_rate = 1\n";
+    byte[] header =
+        """
+        {"__metadata__":{"patient_sum":"true"},
+        "bias":{"dtype":"F64","shape":[],"data_offsets":[16,24]},
+        "weight":{"dtype":"F64","shape":[1,2],"data_offsets":[0,16]}}"""
+            .getBytes(StandardCharsets.UTF_8);
+    ByteBuffer file = ByteBuffer.allocate(header.length + 32).order(ByteOrder.LITTLE_ENDIAN);
+    file.putLong(header.length).put(header).putDouble(1_000_000.001).putDouble(-0.1).putDouble(5);
+    Files.write(code.resolve("trained"), file.array());
+    var model =
+        new FloatTensors(MODEL.layout(), MODEL.values(), Map.of("frozen_tensors", "[\"bias\"]"));
+
+    assertThat(readSum(createSite("none", COPY_TRAINED), model))
+        .containsExactly(0, 1_000_000.001, -0.1);
+  }
+
+  private double[] readSum(NodeConfig site, FloatTensors model) throws Exception {
+    try (TrainingInput input = TrainingInput.wrap(model)) {
+      double[] sum = new double[model.values().length];
+      ((CommandTrainer) runTrial(site).trainer()).streamSum(input, 1).read(0, sum, 0, sum.length);
+      return sum;
+    }
   }
 
   @Test
