@@ -60,7 +60,8 @@ public final class FrozenTensors {
         .subMap(first, start + count)
         .forEach(
             (from, end) ->
-                consumer.accept(Math.max(0, from - start), Math.clamp((long) end - start, 0, count)));
+                consumer.accept(
+                    Math.max(0, from - start), Math.clamp((long) end - start, 0, count)));
   }
 
   public static FrozenTensors parse(TensorInfo model) throws InvalidTensorFileException {

@@ -75,7 +75,8 @@ public record RunPlan(
     statistics = Map.copyOf(Objects.requireNonNullElse(statistics, Map.of()));
     roundConfig = List.copyOf(Objects.requireNonNullElse(roundConfig, List.of()));
     require(
-        learningRate == null || (optimizer == Method.ADAM && learningRate > 0 && learningRate <= 100),
+        learningRate == null
+            || (optimizer == Method.ADAM && learningRate > 0 && learningRate <= 100),
         "learning_rate needs the optimizer \"adam\", and must be above 0 and at most 100");
     require(
         momentum == null || (optimizer != Method.AVERAGING && momentum >= 0 && momentum < 1),

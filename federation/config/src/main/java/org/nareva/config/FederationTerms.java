@@ -162,7 +162,9 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
   /** Adam does not use server_rate. */
   private static boolean usesAdam(TensorInfo model) {
     try {
-      return RunPlan.find(model).filter(plan -> plan.optimizer() == RunPlan.Method.ADAM).isPresent();
+      return RunPlan.find(model)
+          .filter(plan -> plan.optimizer() == RunPlan.Method.ADAM)
+          .isPresent();
     } catch (InvalidTensorFileException e) {
       throw new ConfigException("initial: " + e.getMessage(), e);
     }

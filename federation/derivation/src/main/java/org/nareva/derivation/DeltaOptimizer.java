@@ -33,7 +33,8 @@ import org.nareva.tensors.TensorInfo;
  * The server step of a supplied model. It quantizes the mean update with a {@link DeltaCode}, and
  * adds the result to the previous weights. It works on files, by segment, on all cores.
  *
- * <p>The optimizer state is one I8 tensor with each block's feedback, and the moments of a {@link PlannedStep}. A run starts without any.
+ * <p>The optimizer state is one I8 tensor with each block's feedback, and the moments of a {@link
+ * PlannedStep}. A run starts without any.
  */
 public final class DeltaOptimizer {
   /** The paths of a version's model files. */
@@ -70,11 +71,14 @@ public final class DeltaOptimizer {
     this.previousState = previousState;
     this.updates = updates;
     this.plannedStep = plannedStep;
-    blockStateSize = DeltaCode.FEEDBACK_SIZE + plannedStep.map(PlannedStep::getMomentsSize).orElse(0);
+    blockStateSize =
+        DeltaCode.FEEDBACK_SIZE + plannedStep.map(PlannedStep::getMomentsSize).orElse(0);
     frozen = FrozenTensors.parse(previousWeights);
     int length = previousWeights.getLength();
     stateHeader = createStateHeader(Math.ceilDiv(length, DeltaCode.BLOCK_LENGTH), blockStateSize);
-    hasFeedback = ownsState(stateInfo) && previousState.size() > createStateHeader(0, DeltaCode.FEEDBACK_SIZE).length;
+    hasFeedback =
+        ownsState(stateInfo)
+            && previousState.size() > createStateHeader(0, DeltaCode.FEEDBACK_SIZE).length;
     if (hasFeedback && previousState.size() != stateHeader.length + computeFeedbackSize(length)) {
       throw new InvalidTensorFileException(
           "the optimizer state has %d bytes, which does not match %d weights"
@@ -128,7 +132,11 @@ public final class DeltaOptimizer {
         header.setBaseDelta(previous.getDelta());
       }
       return new DeltaOptimizer(
-              weights, state, TensorFile.readInfo(previousPaths.optimizerState()), updates, plannedStep)
+              weights,
+              state,
+              TensorFile.readInfo(previousPaths.optimizerState()),
+              updates,
+              plannedStep)
           .writeFiles(header.build(), next, deltaFile)
           .setRiskCalibration(RiskCalibration.fromWeights(info).getLabel())
           .build();
@@ -188,7 +196,10 @@ public final class DeltaOptimizer {
       for (int offset = 0; offset < count; offset += DeltaCode.BLOCK_LENGTH) {
         int blockLength = Math.min(DeltaCode.BLOCK_LENGTH, count - offset);
         if (plannedStep.isPresent()) {
-          plannedStep.get().encodeBlock(encoder, start + offset, update, weights, offset, blockLength, feedback, code);
+          plannedStep
+              .get()
+              .encodeBlock(
+                  encoder, start + offset, update, weights, offset, blockLength, feedback, code);
         } else {
           encoder.encodeBlock(update, weights, offset, blockLength, feedback, code);
         }

@@ -155,7 +155,8 @@ final class PlannedStep {
     double previousFactor = Math.sqrt(roundCount - 1.0);
     double divisor = Math.sqrt((double) roundCount);
     for (int index = start; index < end; index++) {
-      sums[index] = (float) ((previousFactor * sums[index] + inverseNoise * update[index]) / divisor);
+      sums[index] =
+          (float) ((previousFactor * sums[index] + inverseNoise * update[index]) / divisor);
     }
   }
 

@@ -73,7 +73,14 @@ class LargeStepTest {
       long startNanos = System.nanoTime();
       version =
           DeltaOptimizer.applyStep(
-              version, previous, dimension, _ -> update, new PlannedStep.RoundFacts(1, 0), description, next, delta);
+              version,
+              previous,
+              dimension,
+              _ -> update,
+              new PlannedStep.RoundFacts(1, 0),
+              description,
+              next,
+              delta);
       double stepSeconds = (System.nanoTime() - startNanos) / 1e9;
       Files.delete(next.weights());
       Files.delete(previous.optimizerState());

@@ -38,7 +38,8 @@ public final class Clipping {
   public static RoundedUpdate clipUpdate(FloatSource update, double clipNorm, double weight)
       throws IOException {
     int dimension = update.getLength();
-    double squaredNorm = computeSquaredNorm(
+    double squaredNorm =
+        computeSquaredNorm(
             dimension,
             maxCount -> {
               float[] values = new float[maxCount];
@@ -87,7 +88,8 @@ public final class Clipping {
   /** Bounds the sum of an own trainer that is trusted to have clipped each patient's term. */
   public static RoundedUpdate projectTrustedSum(
       DoubleSource sum, Calibration calibration, double clipNorm, Member site) throws IOException {
-    double squaredNorm = computeSquaredNorm(
+    double squaredNorm =
+        computeSquaredNorm(
             sum.getLength(),
             maxCount -> {
               double[] values = new double[maxCount];

@@ -34,8 +34,8 @@ import org.nareva.tensors.ChannelChunks;
 import org.nareva.tensors.DoubleSource;
 import org.nareva.tensors.FileDoubles;
 import org.nareva.tensors.FileFloats;
-import org.nareva.tensors.FrozenTensors;
 import org.nareva.tensors.FloatSource;
+import org.nareva.tensors.FrozenTensors;
 import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.Safetensors;
 import org.nareva.tensors.WeightDifference;
@@ -164,7 +164,8 @@ public final class CommandTrainer implements StreamingTrainer {
    * Writes the input, and returns the file for the update. That has no name, and takes its space
    * before the command starts, so that a full disk cannot fail the run.
    */
-  private static FileChannel prepareFiles(RunDirectory run, TrainingInput model, long round, int valueSize)
+  private static FileChannel prepareFiles(
+      RunDirectory run, TrainingInput model, long round, int valueSize)
       throws TrainerSetupException {
     try {
       run.createDirectory();
@@ -223,7 +224,9 @@ public final class CommandTrainer implements StreamingTrainer {
     return environment;
   }
 
-  private FileChannel readOutput(InputStream pipe, long size, TrainingInput model, OutputCopier copier, FileChannel update) throws IOException {
+  private FileChannel readOutput(
+      InputStream pipe, long size, TrainingInput model, OutputCopier copier, FileChannel update)
+      throws IOException {
     var input = new BufferedInputStream(pipe);
     Map<String, String> metadata;
     try {

@@ -117,7 +117,9 @@ public final class TrainerSandbox {
     if (!Files.exists(path)
         || ((int) Files.getAttribute(path, "unix:mode") & FILE_TYPE_MASK) != CHARACTER_DEVICE) {
       throw new ConfigException(
-          "trainer.devices names " + path + ", which is not a character device such as /dev/nvidia0");
+          "trainer.devices names "
+              + path
+              + ", which is not a character device such as /dev/nvidia0");
     }
   }
 

@@ -105,7 +105,8 @@ class ClippingTest {
 
     long[] rounded =
         RoundedUpdates.readValues(
-            Clipping.projectTrustedSum(DoubleSource.widen(FloatSource.wrap(sum)), calibration, 1, site),
+            Clipping.projectTrustedSum(
+                DoubleSource.widen(FloatSource.wrap(sum)), calibration, 1, site),
             DIMENSION,
             calibration.quantizationStep());
 
@@ -117,7 +118,10 @@ class ClippingTest {
         .isCloseTo(-800, withinPercentage(0.01));
     sum[Segment.LENGTH] = Float.POSITIVE_INFINITY;
     assertThatIllegalStateException()
-        .isThrownBy(() -> Clipping.projectTrustedSum(DoubleSource.widen(FloatSource.wrap(sum)), calibration, 1, site));
+        .isThrownBy(
+            () ->
+                Clipping.projectTrustedSum(
+                    DoubleSource.widen(FloatSource.wrap(sum)), calibration, 1, site));
   }
 
   private static long[] readValues(RoundedUpdate update, int dimension) throws IOException {
