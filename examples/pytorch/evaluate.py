@@ -1,12 +1,13 @@
-"""Print the held-out AUC of every saved version."""
+"""Print the held-out AUC and mean risk of every saved version."""
 
 import argparse
 from pathlib import Path
 
 import torch
-from network import load_network, read_records
+from networks import load_network
 
 import nareva
+from nareva import neural
 
 
 def compute_auc(scores: torch.Tensor, labels: torch.Tensor) -> float:
@@ -24,13 +25,17 @@ def main() -> None:
     parser.add_argument("state_file", type=Path, help="where the reader remembers versions")
     parser.add_argument("records", type=Path, help="held-out records")
     arguments = parser.parse_args()
-    features, labels = read_records(arguments.records)
     reader = nareva.ModelReader(arguments.url, arguments.state_file)
     for number in range(reader.get_latest_version().number + 1):
         version = reader.get_version(number)
+        network = load_network(reader.load_weights(version)).eval()
+        *inputs, labels = neural.encode_csv(arguments.records, network.encoders)
         with torch.no_grad():
-            auc = compute_auc(load_network(reader.load_weights(version))(features), labels)
-        print(f"version {number} ({version.origin}, {version.site_count} sites): AUC {auc:.3f}")
+            risks = network(*inputs).sigmoid()
+        print(
+            f"version {number} ({version.site_count} sites): AUC {compute_auc(risks, labels):.4f},"
+            f" mean risk {risks.mean() / labels.mean():.2f} times the observed rate"
+        )
 
 
 if __name__ == "__main__":

@@ -1,74 +1,148 @@
-"""The example's network and features. Run this file to write the initial model."""
+"""The example's networks. Run this file to write the initial model of one."""
 
-import csv
-import math
+import argparse
+from collections.abc import Sequence
 from pathlib import Path
 
 import torch
+from torch import Tensor, nn
 
 import nareva
+from nareva import neural
 
-Row = dict[str, str]
-
-HIDDEN_SIZE = 4
-# Each column's centre and scale after log1p. They are fixed: a site must not share its statistics.
-COUNT_COLUMNS = {
-    "number_inpatient": (0.3, 0.5),
-    "number_emergency": (0.1, 0.4),
-    "time_in_hospital": (1.5, 0.6),
-    "number_diagnoses": (2.1, 0.4),
-}
-INDICATORS = [
-    ("discharge_disposition_id", {"1"}),  # Home
-    ("discharge_disposition_id", {"11", "13", "14", "19", "20"}),  # Died, or hospice
-    ("discharge_disposition_id", {"2", "5", "22", "28"}),  # Another hospital
-    ("age", {"[60-70)", "[70-80)", "[80-90)"}),
-    ("diabetesMed", {"Yes"}),
+CATEGORICAL = [
+    "discharge_disposition_id",
+    "age",
+    "diabetesMed",
+    "race",
+    "gender",
+    "admission_type_id",
+    "admission_source_id",
+    "payer_code",
+    "medical_specialty",
+    "A1Cresult",
+    "metformin",
+    "insulin",
+    "change",
+    "diag_1",
+    "diag_2",
+    "diag_3",
 ]
-COLUMNS = [*COUNT_COLUMNS, *dict(INDICATORS), "readmitted"]
+NUMERIC = [
+    "number_inpatient",
+    "number_emergency",
+    "time_in_hospital",
+    "number_diagnoses",
+    "number_outpatient",
+    "num_lab_procedures",
+    "num_procedures",
+    "num_medications",
+]
+LABEL = neural.Label("readmitted", positive_values=["<30"], negative_values=["NO", ">30"])
+WIDTH = 32
 
 
-class Network(torch.nn.Module):
-    """Predicts the log-odds of readmission within 30 days."""
+class Network(nn.Module):
+    """Maps the tensors of its encoders to the log-odds of readmission within 30 days."""
+
+    encoders: Sequence[neural.Encoder]
+
+    def compute_loss(self, *tensors: Tensor) -> Tensor:
+        *inputs, labels = tensors
+        return nn.functional.binary_cross_entropy_with_logits(
+            self(*inputs), labels, reduction="sum"
+        )
+
+
+class Perceptron(Network):
+    """4M weights, nearly all in the embeddings of hashed codes."""
+
+    encoders = (neural.Categories(CATEGORICAL, 124_000), neural.Numbers(NUMERIC), LABEL)
 
     def __init__(self) -> None:
         super().__init__()
-        self.hidden = torch.nn.Linear(len(COUNT_COLUMNS) + len(INDICATORS), HIDDEN_SIZE)
-        self.output = torch.nn.Linear(HIDDEN_SIZE, 1)
+        self.embedding = neural.CodeEmbedding(124_000, WIDTH)
+        self.normalization = neural.NumberNormalization(len(NUMERIC))
+        self.head = create_head(WIDTH + len(NUMERIC), 128, 64)
 
-    def forward(self, features: torch.Tensor) -> torch.Tensor:
-        log_odds: torch.Tensor = self.output(torch.tanh(self.hidden(features)))
-        return log_odds.squeeze(1)
+    def forward(self, codes: Tensor, numbers: Tensor) -> Tensor:
+        features = torch.cat([self.embedding(codes).sum(1), self.normalization(numbers)], 1)
+        log_odds: Tensor = self.head(features)
+        return log_odds[:, 0]
+
+
+class Transformer(Network):
+    """Attends over a stay's categories and its sequence of diagnoses."""
+
+    encoders = (
+        neural.Categories(CATEGORICAL[:-3], 16_000),
+        neural.CodeSequence(CATEGORICAL[-3:], 16_000, length=3),
+        neural.Numbers(NUMERIC),
+        LABEL,
+    )
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.embedding = neural.CodeEmbedding(16_000, WIDTH)
+        self.positions = nn.Parameter(0.3 * torch.randn(len(CATEGORICAL), WIDTH))
+        self.encoder = nn.TransformerEncoderLayer(
+            WIDTH, nhead=2, dim_feedforward=WIDTH, batch_first=True, norm_first=True
+        )
+        self.normalization = neural.NumberNormalization(len(NUMERIC))
+        self.head = create_head(WIDTH + len(NUMERIC), 64)
+        # The layer starts as the identity, which 20 steps could not learn.
+        for layer in (self.encoder.self_attn.out_proj, self.encoder.linear2):
+            nn.init.zeros_(layer.weight)
+            nn.init.zeros_(layer.bias)
+
+    def forward(self, categories: Tensor, diagnoses: Tensor, numbers: Tensor) -> Tensor:
+        codes = torch.cat([categories, diagnoses], 1)
+        embedded = self.embedding(codes)
+        tokens = embedded + self.positions
+        context = self.encoder(tokens, src_key_padding_mask=codes == 0) - tokens
+        features = torch.cat([embedded.sum(1) + context.mean(1), self.normalization(numbers)], 1)
+        log_odds: Tensor = self.head(features)
+        return log_odds[:, 0]
+
+
+class SmallNetwork(Network):
+    """Few enough weights for the hospital unit, which has no statistics."""
+
+    encoders = (neural.Categories(CATEGORICAL[:3], 200), neural.Numbers(NUMERIC[:4]), LABEL)
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.codes = nn.Embedding.from_pretrained(torch.zeros(200, 1), freeze=False)
+        self.head = create_head(4)
+
+    def forward(self, codes: Tensor, numbers: Tensor) -> Tensor:
+        centered = numbers.log1p() - torch.tensor([0.3, 0.1, 1.5, 2.1])  # Public estimates.
+        log_odds: Tensor = 3 * self.codes(codes).sum(1) + self.head(centered)
+        return log_odds[:, 0]
+
+
+NETWORKS = {"perceptron": Perceptron, "transformer": Transformer, "small": SmallNetwork}
+
+
+def create_head(*widths: int) -> nn.Sequential:
+    layers: list[nn.Module] = []
+    for input_width, output_width in zip(widths, [*widths[1:], 1], strict=True):
+        layer = nn.Linear(input_width, output_width)
+        nn.init.orthogonal_(layer.weight)
+        nn.init.constant_(layer.bias, -2 if output_width == 1 else 0)  # 12% are readmitted.
+        layers += [layer, nn.Tanh()]
+    return nn.Sequential(*layers[:-1])
 
 
 def load_network(weights: nareva.Weights) -> Network:
-    network = Network()
-    network.load_state_dict({name: torch.tensor(array) for name, array in weights.items()})
-    return network
-
-
-def read_records(path: Path) -> tuple[torch.Tensor, torch.Tensor]:
-    """Return the features and labels of a file that split_records.py wrote."""
-    with path.open(encoding="utf-8-sig", newline="") as file:
-        return encode_rows(list(csv.DictReader(file)))
-
-
-def encode_rows(rows: list[Row]) -> tuple[torch.Tensor, torch.Tensor]:
-    """Return the features and labels of rows."""
-    features = [
-        [
-            (math.log1p(int(row[name])) - centre) / scale
-            for name, (centre, scale) in COUNT_COLUMNS.items()
-        ]
-        + [2.0 * (row[name] in values) for name, values in INDICATORS]
-        for row in rows
-    ]
-    labels = [float(row["readmitted"] == "<30") for row in rows]
-    return torch.tensor(features), torch.tensor(labels)
+    name = "transformer" if "positions" in weights else "perceptron"
+    return neural.load_network(NETWORKS["small" if "codes.weight" in weights else name](), weights)
 
 
 if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("network", choices=NETWORKS)
     torch.manual_seed(0)
-    initial = Network()
-    torch.nn.init.constant_(initial.output.bias, -2)  # About 12% of patients are readmitted.
-    nareva.save_weights(initial, Path(__file__).with_name("initial.safetensors"))
+    network = NETWORKS[parser.parse_args().network]()
+    save = nareva.save_weights if isinstance(network, SmallNetwork) else neural.save_network
+    save(network, Path(__file__).with_name("initial.safetensors"))

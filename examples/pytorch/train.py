@@ -1,23 +1,22 @@
-"""The trainer that each site runs in every round."""
+"""The trainer for the hospital unit: some steps of gradient descent on all of a site's records."""
 
 import torch
-from network import load_network, read_records
+from networks import load_network
 
 import nareva
+from nareva import neural
 
 STEP_COUNT = 50
-LEARNING_RATE = 0.5
+LEARNING_RATE = 0.3
 
 
 def train_network(task: nareva.TrainingTask) -> dict[str, torch.Tensor]:
-    if task.records is None:
-        raise ValueError("the site has no records.csv setting")
-    features, labels = read_records(task.records)
     network = load_network(task.weights)
+    tensors = neural.read_records(task.records, "patient_nbr", network.encoders).tensors
     optimizer = torch.optim.SGD(network.parameters(), lr=LEARNING_RATE)
     for _ in range(STEP_COUNT):
         optimizer.zero_grad()
-        loss = torch.nn.functional.binary_cross_entropy_with_logits(network(features), labels)
+        loss = network.compute_loss(*tensors) / len(tensors[0])
         torch.autograd.backward(loss)
         optimizer.step()
     print(f"round {task.round}: loss {loss.item():.4f}")  # Goes to the site's own log file.

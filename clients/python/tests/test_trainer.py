@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from numpy.typing import ArrayLike
 from safetensors import safe_open
-from safetensors.numpy import load_file
+from safetensors.numpy import load_file, save_file
 
 import nareva
 
@@ -216,29 +216,17 @@ def test_one_patient_changes_the_sum_by_at_most_the_clip_norm(
     added: dict[str, ArrayLike] = {"scale": value, "weight": np.full((2, 3), value)}
     assert sum_updates(others) == [1500, 0, 0, 0, 0, 0, 0]
     change = np.linalg.norm(np.subtract(sum_updates([added, *others]), sum_updates(others)))
-    expected = min(abs(value) * 7**0.5, 1.86) if abs(value) < 1e100 else 0
+    expected = min(abs(value) * 7**0.5, 1.98) if abs(value) < 1e100 else 0
     assert change == pytest.approx(expected, abs=1e-3)
 
 
-def test_sum_of_400000_patients_is_not_projected(
-    output: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setenv("NAREVA_UNIT", "patient")
-    monkeypatch.setenv("NAREVA_CLIP_NORM", "1")
-    nareva.run_patient_trainer(lambda _: [{"scale": 0.875}] * 400_000)
-    assert float(load_file(output)["scale"]) == 350_000
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="float32 limits the sum to 400,000 clip norms"
-)
 def test_sum_of_500000_patients_is_not_projected(
     output: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setenv("NAREVA_UNIT", "patient")
     monkeypatch.setenv("NAREVA_CLIP_NORM", "1")
-    nareva.run_patient_trainer(lambda _: [{"scale": 0.875}] * 500_000)
-    assert float(load_file(output)["scale"]) == 437_500
+    nareva.run_patient_trainer(lambda _: [{"scale": 0.875 + 2**-30}] * 500_000)
+    assert float(load_file(output)["scale"]) == 437_500 + 500_000 * 2**-30
 
 
 def test_sums_a_sparse_gradient(output: Path, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -257,7 +245,27 @@ def test_rejects_more_patients_than_the_error_bound_covers(
 ) -> None:
     monkeypatch.setenv("NAREVA_UNIT", "patient")
     monkeypatch.setenv("NAREVA_CLIP_NORM", "1")
-    monkeypatch.setattr("nareva.patients._MAX_PATIENT_COUNT", 3)
+    monkeypatch.setattr("nareva.patients.MAX_PATIENT_COUNT", 3)
     nareva.run_patient_trainer(lambda _: [{"scale": 0.5}] * 3)
     with pytest.raises(ValueError, match="more than 3 patients"):
         nareva.run_patient_trainer(lambda _: [{"scale": 0.5}] * 4)
+
+
+@pytest.mark.parametrize(("step", "expected"), [(None, 3), (1, 2), (9, 2)])
+def test_task_has_the_round_config_of_its_step(
+    output: Path, step: int | None, expected: int
+) -> None:
+    model = output.with_name("model")
+    configs = [{"epochs": 3}, {"epochs": 2}]
+    nareva.save_weights(MODEL, model, optimizer=nareva.Momentum(0.5), round_config=configs)
+    with safe_open(model, "numpy") as file:
+        metadata = file.metadata()
+    plan = {"optimizer": "momentum", "momentum": 0.5, "round_config": configs}
+    assert json.loads(metadata["run_plan"]) == plan
+    if step:
+        metadata["run_progress"] = json.dumps({"step": step, "phase_length": 1})
+        save_file(load_file(model), model, metadata)
+
+    nareva.run_trainer(lambda task: {**task.weights, "scale": float(task.config["epochs"])})
+
+    assert load_file(output)["scale"] == expected

@@ -3,6 +3,8 @@
 import importlib
 from typing import TYPE_CHECKING
 
+from nareva._plan import Adam, Momentum
+from nareva.flower import run_flower_client
 from nareva.patients import (
     compute_patient_updates,
     map_patients,
@@ -12,8 +14,10 @@ from nareva.patients import (
 from nareva.trainer import TrainingTask, Weights, run_trainer, save_weights
 
 __all__ = [
+    "Adam",
     "ForkError",
     "ModelReader",
+    "Momentum",
     "ReadError",
     "TrainingTask",
     "Version",
@@ -22,6 +26,7 @@ __all__ = [
     "compute_patient_updates",
     "map_patients",
     "read_patients",
+    "run_flower_client",
     "run_patient_trainer",
     "run_trainer",
     "save_weights",

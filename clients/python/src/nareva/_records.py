@@ -1,11 +1,12 @@
 """Reads the table that a site's import wrote. The import has already checked every row."""
 
+import contextlib
 import csv
 import json
 import os
 import re
 import unicodedata
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 _SNAPSHOT_FORMAT = 1
@@ -22,20 +23,28 @@ def read_patients(
     ValueError is raised if the header lacks a key, or has it twice.
     """
     table = Path(path)
-    _require_snapshot(table, id_column)
-    csv.field_size_limit(max(csv.field_size_limit(), _MAX_ROW_LENGTH))
     rows_by_patient: dict[str, list[dict[str, str]]] = {}
-    with table.open(newline="", encoding="utf-8") as file:
-        rows = csv.reader(file)
+    with open_snapshot(table, id_column) as rows:
         _, *names = next(rows)
-        indices = _index_columns(table, names, [id_column, *columns] if columns else [])
+        indices = index_columns(table, names, [id_column, *columns] if columns else [])
         for patient, *cells in rows:
             row = {key: cells[index] for key, index in indices.items()}
             rows_by_patient.setdefault(patient, []).append(row)
     return list(rows_by_patient.values())
 
 
-def _require_snapshot(table: Path, id_column: str) -> None:
+@contextlib.contextmanager
+def open_snapshot(
+    table: Path, id_column: str, number_columns: Sequence[str] = ()
+) -> Iterator[Iterator[list[str]]]:
+    """Yield the table's rows, header first. The first cell of a row is its patient."""
+    _require_snapshot(table, id_column, number_columns)
+    csv.field_size_limit(max(csv.field_size_limit(), _MAX_ROW_LENGTH))
+    with table.open(newline="", encoding="utf-8") as file:
+        yield csv.reader(file)
+
+
+def _require_snapshot(table: Path, id_column: str, number_columns: Sequence[str]) -> None:
     manifest_path = table.with_name("manifest.json")
     manifest = json.loads(manifest_path.read_bytes()) if manifest_path.is_file() else {}
     if manifest.get("format") != _SNAPSHOT_FORMAT or manifest.get("path") != table.name:
@@ -46,9 +55,16 @@ def _require_snapshot(table: Path, id_column: str) -> None:
     id_columns = [name for name, kind in manifest["columns"].items() if kind == "patient_id"]
     if _normalize_name(id_column) not in map(_normalize_name, id_columns):
         raise ValueError(f"the patient id of {table} is in {id_columns}, not in {id_column!r}")
+    kinds = {_normalize_name(name): kind for name, kind in manifest["columns"].items()}
+    for name in number_columns:
+        if kinds.get(_normalize_name(name)) != "number":
+            raise ValueError(
+                f"column {name!r} of {table} was not imported as a number; add it to"
+                " records.numeric in the federation file, or set its type in records.toml"
+            )
 
 
-def _index_columns(table: Path, names: list[str], columns: list[str]) -> dict[str, int]:
+def index_columns(table: Path, names: list[str], columns: list[str]) -> dict[str, int]:
     """Return the cell index of each key: columns, or else the names that are not empty."""
     keys = columns or [name for name in names if name.strip()]
     spell = _normalize_name if columns else str

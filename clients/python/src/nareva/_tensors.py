@@ -47,8 +47,15 @@ def read_weights(path: Path) -> tuple[Weights, dict[str, str]]:
     return {name: weights[name] for name in names if name in weights}, ties
 
 
+def read_metadata(path: Path) -> dict[str, str]:
+    with safetensors.safe_open(path, framework="numpy") as file:  # type: ignore[no-untyped-call, unused-ignore]
+        return file.metadata() or {}
+
+
 def encode_weights(
-    model: Module | Mapping[str, ArrayLike], frozen: Collection[str] | None
+    model: Module | Mapping[str, ArrayLike],
+    frozen: Collection[str] | None,
+    extra_metadata: Mapping[str, str],
 ) -> bytes:
     """Return the file of model, which stores tied tensors once and names the frozen ones."""
     # A lazy mapping returns temporary arrays, whose reused addresses would look like ties.
@@ -76,7 +83,7 @@ def encode_weights(
         _TENSOR_ORDER_KEY: [] if list(converted) == sorted(converted) else list(converted),
     }
     metadata = {key: json.dumps(value) for key, value in entries.items() if value}
-    return safetensors.numpy.save(stored, metadata or None)
+    return safetensors.numpy.save(stored, {**metadata, **extra_metadata} or None)
 
 
 def convert_weights(weights: Mapping[str, ArrayLike]) -> Weights:
@@ -160,7 +167,8 @@ def convert_tensor(tensor: Any) -> NDArray[Any]:
             dense[tuple(convert_tensor(tensor.indices()))] = values
             return dense
         # NumPy has no bfloat16.
-        return np.asarray(tensor.float() if tensor.is_floating_point() else tensor)
+        is_narrow = tensor.is_floating_point() and tensor.element_size() < 4
+        return np.asarray(tensor.float() if is_narrow else tensor)
     return np.asarray(tensor)
 
 

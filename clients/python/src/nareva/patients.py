@@ -16,12 +16,10 @@ __all__ = ["compute_patient_updates", "map_patients", "read_patients", "run_pati
 
 Patient = TypeVar("Patient")
 
-# Rounding a sum of this many clip norms to float32 moves it by under 0.024 clip norms, and the
-# projection errs by under 0.009. Clipping below the clip norm pays for both in neighboring sums.
-_MAX_SUM_NORM = 400_000
-_CLIP_FRACTION = 0.93
-# Adding this many terms in float64 errs by at most 2**-14 clip norms.
-_MAX_PATIENT_COUNT = 2**20
+# Adding this many terms in float64 errs by under 0.0045 clip norms, also in batches. Clipping below
+# the clip norm pays for that in both of two neighboring sums.
+MAX_PATIENT_COUNT = 2**20
+_CLIP_FRACTION = 0.99
 
 
 def run_patient_trainer(
@@ -35,27 +33,48 @@ def run_patient_trainer(
     NaN or infinity counts as zero. Tied names that have the same change count once. Different
     changes are partial gradients, and are added.
     """
-    if get_variable("NAREVA_UNIT") != "patient":
-        raise RuntimeError('run_patient_trainer needs privacy.unit = "patient"; use run_trainer')
-    clip_norm = float(get_variable("NAREVA_CLIP_NORM"))
-    task, ties = load_task()
+    max_norm = read_patient_norm()
+    task, ties, run = load_task()
+    missing_names = set(run.statistics)
     sums = {name: np.zeros(array.shape) for name, array in task.weights.items() if name not in ties}
     for patient_count, update in enumerate(train(task), start=1):
-        if patient_count > _MAX_PATIENT_COUNT:
-            raise ValueError(f"train yielded updates for more than {_MAX_PATIENT_COUNT} patients")
+        if patient_count > MAX_PATIENT_COUNT:
+            raise ValueError(f"train yielded updates for more than {MAX_PATIENT_COUNT} patients")
         terms = _merge_tied_tensors(update, sums, ties)
-        factor = _compute_clip_factor(terms.values(), _CLIP_FRACTION * clip_norm)
+        missing_names -= terms.keys()
+        factor = _compute_clip_factor(terms.values(), max_norm)
         if factor > 0:
             for name, term in terms.items():
                 sums[name] += factor * term
     if task.round == 0 and not any(array.any() for array in sums.values()):
         raise ValueError("no patient has a finite, nonzero update in the start-up trial")
-    factor = _compute_clip_factor(sums.values(), _MAX_SUM_NORM * clip_norm)
-    save_file(
-        {name: np.asarray(factor * array, np.float32) for name, array in sums.items()},
-        get_variable("NAREVA_OUTPUT"),
-        {"patient_sum": "true"},
-    )
+    if task.round == 0 and missing_names:
+        raise ValueError(
+            f"no update has the statistic {min(missing_names)!r} in the start-up trial; a model"
+            " from save_network needs run_network_trainer"
+        )
+    write_patient_sum(task, ties, sums)
+
+
+def read_patient_norm() -> float:
+    """Return the largest norm of one patient's term."""
+    if get_variable("NAREVA_UNIT") != "patient":
+        raise RuntimeError('a sum over patients needs privacy.unit = "patient"; use run_trainer')
+    return _CLIP_FRACTION * float(get_variable("NAREVA_CLIP_NORM"))
+
+
+def write_patient_sum(
+    task: TrainingTask, ties: Mapping[str, str], sums: Mapping[str, ArrayLike]
+) -> None:
+    """Hand sums to the site in float64. An omitted tensor is zero."""
+    stored = {ties.get(name, name): convert_tensor(total) for name, total in sums.items()}
+    if len(stored) < len(sums):
+        raise ValueError("the network has separate parameters for tensors that the model ties")
+    zeros = {name: np.zeros(each.shape) for name, each in task.weights.items() if name not in ties}
+    contiguous = {
+        name: np.asarray(each, np.float64, "C") for name, each in (zeros | stored).items()
+    }
+    save_file(contiguous, get_variable("NAREVA_OUTPUT"), {"patient_sum": "true"})
 
 
 def compute_patient_updates(
@@ -68,7 +87,8 @@ def compute_patient_updates(
     """Yield the negative gradient of compute_loss(patient) in a PyTorch module's parameters.
 
     The module must be on the CPU, and is put in evaluation mode. Each patient gets its own copy of
-    the process from map_patients, which describes worker_count and failures.
+    the process from map_patients, which describes worker_count and failures. Use it only for a
+    network that nareva.neural refuses: it takes over 1,000 times as long.
     """
     if any(getattr(parameter, "is_cuda", False) for _, parameter in network.named_parameters()):
         raise ValueError("network must be on the CPU, because a forked process cannot use CUDA")

@@ -2,20 +2,23 @@
 
 import math
 import os
-from collections.abc import Callable, Collection, Mapping
-from dataclasses import dataclass
+from collections.abc import Callable, Collection, Mapping, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Any
 
 from numpy.typing import ArrayLike
 from safetensors.numpy import save_file
 
 from nareva._files import open_replacement
+from nareva._plan import Adam, Momentum, RunState, encode_plan, parse_run_state
 from nareva._tensors import (
     Module,
     Weights,
     convert_weights,
     encode_weights,
     is_tied,
+    read_metadata,
     read_weights,
 )
 
@@ -35,6 +38,10 @@ class TrainingTask:
     site: str
     cutoff: float = math.inf
     """The time.time() by which train should return. The site kills the process soon after."""
+    step: int = 0
+    """The number of server steps since the run's supplied model, if that has a run plan."""
+    config: Mapping[str, Any] = field(default_factory=dict)
+    """The entry of save_weights's round_config for this step."""
 
 
 def run_trainer(train: Callable[[TrainingTask], Mapping[str, ArrayLike]]) -> None:
@@ -44,7 +51,12 @@ def run_trainer(train: Callable[[TrainingTask], Mapping[str, ArrayLike]]) -> Non
     received. The site subtracts the model, clips the difference and adds the noise.
     """
     output = Path(get_variable("NAREVA_OUTPUT"))
-    task, ties = load_task()
+    task, ties, run = load_task()
+    if run.statistics:
+        raise ValueError(
+            'the model has statistics, which need privacy.unit = "patient"; for run_trainer, save'
+            " a network without statistics layers with nareva.save_weights"
+        )
     expected_shapes = {name: array.shape for name, array in task.weights.items()}
     returned = train(task)
     trained = convert_weights(returned)
@@ -70,29 +82,42 @@ def save_weights(
     path: str | os.PathLike[str],
     *,
     frozen: Collection[str] | None = None,
+    optimizer: Momentum | Adam | None = None,
+    round_config: Sequence[Mapping[str, Any]] = (),
+    statistics: Mapping[str, Sequence[int]] | None = None,
 ) -> None:
     """Write a model for `model.initial` or `nareva model publish`. Tied tensors stay tied.
 
     Every version keeps the tensors named in frozen bit for bit. The default is a PyTorch module's
     buffers and its parameters without requires_grad. Running statistics are always frozen.
+
+    The other arguments are the run plan. Without an optimizer, the server adds the mean update.
+    Step n has round_config[n] as task.config, or else the last entry. statistics has the first and
+    the last phase of each tensor that collects totals.
     """
-    content = encode_weights(weights, frozen)
+    content = encode_weights(
+        weights, frozen, encode_plan(optimizer, round_config, statistics or {})
+    )
     with open_replacement(path) as file:
         file.write(content)
 
 
-def load_task() -> tuple[TrainingTask, dict[str, str]]:
-    """Return the site's task, and the stored name of each tied name."""
+def load_task() -> tuple[TrainingTask, dict[str, str], RunState]:
+    """Return the site's task, the stored name of each tied name, and the state of the run."""
     records = os.environ.get("NAREVA_RECORDS")
-    weights, ties = read_weights(Path(get_variable("NAREVA_MODEL")))
+    model = Path(get_variable("NAREVA_MODEL"))
+    weights, ties = read_weights(model)
+    run = parse_run_state(read_metadata(model))
     task = TrainingTask(
         weights=weights,
         records=Path(records) if records else None,
         round=int(os.environ.get("NAREVA_ROUND", "0")),
         site=os.environ.get("NAREVA_SITE", ""),
         cutoff=float(os.environ.get("NAREVA_CUTOFF", "inf")),
+        step=run.step,
+        config=run.config,
     )
-    return task, ties
+    return task, ties, run
 
 
 def get_variable(name: str) -> str:

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -20,6 +21,7 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param learningRate Adam's constant step size; null for the default schedule
  * @param momentum the decay of the first moment; null for the optimizer's default
+ * @param rateFactors by the name of a tensor, a factor on its changes
  * @param statisticsPhases the number of phases that precede training
  * @param statistics by the name of a tensor that collects totals, its first and its last phase
  * @param roundConfig for the trainers; the server does not interpret it
@@ -28,6 +30,7 @@ public record RunPlan(
     Method optimizer,
     @Nullable Double learningRate,
     @Nullable Double momentum,
+    Map<String, Double> rateFactors,
     int statisticsPhases,
     Map<String, List<Integer>> statistics,
     List<Map<String, Object>> roundConfig) {
@@ -72,6 +75,7 @@ public record RunPlan(
 
   public RunPlan {
     optimizer = Objects.requireNonNullElse(optimizer, Method.AVERAGING);
+    rateFactors = Map.copyOf(Objects.requireNonNullElse(rateFactors, Map.of()));
     statistics = Map.copyOf(Objects.requireNonNullElse(statistics, Map.of()));
     roundConfig = List.copyOf(Objects.requireNonNullElse(roundConfig, List.of()));
     require(
@@ -84,6 +88,9 @@ public record RunPlan(
     require(
         statisticsPhases >= 0 && statisticsPhases <= MAX_STATISTICS_PHASES,
         "statistics_phases must be 0 to " + MAX_STATISTICS_PHASES);
+    require(
+        rateFactors.values().stream().allMatch(factor -> factor >= 0 && factor <= 1),
+        "each entry of rate_factors must be from 0 to 1");
     for (List<Integer> phases : statistics.values()) {
       require(
           phases.size() == 2
@@ -94,7 +101,7 @@ public record RunPlan(
     }
   }
 
-  /** Throws if the plan is malformed, or one of its statistics is missing or frozen. */
+  /** Throws if the plan is malformed, or one of its tensors is missing, or a frozen statistic. */
   public static Optional<RunPlan> find(TensorInfo model) throws InvalidTensorFileException {
     Optional<RunPlan> plan = parseEntry(model, METADATA_KEY, RunPlan.class);
     if (plan.isPresent()) {
@@ -103,10 +110,12 @@ public record RunPlan(
           model.layout().tensors().stream()
               .map(TensorLayout.Tensor::name)
               .collect(Collectors.toSet());
-      for (String name : plan.get().statistics.keySet()) {
-        if (!names.contains(name) || frozenNames.contains(name)) {
+      Set<String> statisticNames = plan.get().statistics.keySet();
+      for (String name :
+          Stream.concat(statisticNames.stream(), plan.get().rateFactors.keySet().stream()).toList()) {
+        if (!names.contains(name) || (statisticNames.contains(name) && frozenNames.contains(name))) {
           throw new InvalidTensorFileException(
-              "metadata %s names the statistic \"%s\", which is frozen or not a floating-point tensor of the model"
+              "metadata %s names \"%s\", which is a frozen statistic or not a floating-point tensor of the model"
                   .formatted(METADATA_KEY, name));
         }
       }

@@ -31,8 +31,20 @@ final class PlannedStep {
    */
   record RoundFacts(double noiseDeviation, long remainingRounds) {}
 
+  /** A tensor's indices in the model. */
+  private record Range(int start, int end) {
+    /** Returns the part within {@code count} values from {@code origin}, moved to {@code offset}. */
+    Range intersect(int origin, int count, int offset) {
+      return new Range(
+          offset + Math.clamp((long) start - origin, 0, count),
+          offset + Math.clamp((long) end - origin, 0, count));
+    }
+  }
+
   /** {@code roundCount} includes this round, and is 0 outside the tensor's phases. */
-  private record Statistic(int start, int end, long roundCount) {}
+  private record Statistic(Range range, long roundCount) {}
+
+  private record RateFactor(Range range, float factor) {}
 
   private static final int MOMENT_SIZE = DeltaCode.BLOCK_LENGTH * Short.BYTES;
   private static final double DEFAULT_MOMENTUM = 0.9;
@@ -42,13 +54,14 @@ final class PlannedStep {
   private static final double MIN_SQUARE_WEIGHT = 0.02;
 
   /** Under a fixed budget, a step's signal falls with the square root of the step count. */
-  private static final double ADAM_RATE_SCALE = 0.08;
+  private static final double ADAM_RATE_SCALE = 0.065;
 
   private static final double PHASE_FRACTION = 0.05;
 
   private final RunPlan.Method method;
   private final Progress progress;
   private final List<Statistic> statistics = new ArrayList<>();
+  private final List<RateFactor> rateFactors = new ArrayList<>();
   private final boolean isTraining;
   private final float inverseNoise;
   private final float momentum;
@@ -62,14 +75,19 @@ final class PlannedStep {
     long phase = Math.min((progress.step() - 1) / progress.phaseLength(), plan.statisticsPhases());
     int start = 0;
     for (TensorLayout.Tensor tensor : layout.tensors()) {
+      var range = new Range(start, start + tensor.getValueCount());
+      Double factor = plan.rateFactors().get(tensor.name());
+      if (factor != null) {
+        rateFactors.add(new RateFactor(range, factor.floatValue()));
+      }
       List<Integer> phases = plan.statistics().get(tensor.name());
       if (phases != null) {
         boolean isActive = phases.getFirst() <= phase && phase <= phases.getLast();
         long roundCount = progress.step() - phases.getFirst() * progress.phaseLength();
         statistics.add(
-            new Statistic(start, start + tensor.getValueCount(), isActive ? roundCount : 0));
+            new Statistic(range, isActive ? roundCount : 0));
       }
-      start += tensor.getValueCount();
+      start = range.end();
     }
     isTraining = phase == plan.statisticsPhases();
     long step = Math.max(1, progress.step() - plan.statisticsPhases() * progress.phaseLength());
@@ -128,19 +146,24 @@ final class PlannedStep {
       ByteBuffer code) {
     boolean hasNewStatistics = false;
     for (Statistic statistic : statistics) {
-      int from = start + Math.clamp((long) statistic.start() - vectorIndex, 0, count);
-      int end = start + Math.clamp((long) statistic.end() - vectorIndex, 0, count);
-      if (from < end && statistic.roundCount() > 0) {
-        addTotals(update, weights, from, end, statistic.roundCount());
+      Range range = statistic.range().intersect(vectorIndex, count, start);
+      if (range.start() < range.end() && statistic.roundCount() > 0) {
+        addTotals(update, weights, range.start(), range.end(), statistic.roundCount());
         hasNewStatistics = true;
       }
-      Arrays.fill(update, from, end, 0);
+      Arrays.fill(update, range.start(), range.end(), 0);
     }
     int momentsOffset = state.position() + DeltaCode.FEEDBACK_SIZE;
     if (!isTraining) {
       Arrays.fill(update, start, start + count, 0);
     } else if (method != RunPlan.Method.AVERAGING) {
       applyMoments(update, start, count, state, momentsOffset);
+    }
+    for (RateFactor rate : rateFactors) {
+      Range range = rate.range().intersect(vectorIndex, count, start);
+      for (int index = range.start(); index < range.end(); index++) {
+        update[index] *= rate.factor();
+      }
     }
     if (hasNewStatistics) {
       DeltaCode.encodeVerbatimBlock(update, weights, start, count, code);

@@ -157,7 +157,7 @@ class DeltaOptimizerTest {
     double[] squareSums = new double[length];
     for (int step = 1; step <= 5; step++) {
       float[] update = createVector(length, index -> index % 3 - 1 + 0.5 * random.nextGaussian());
-      double rate = 0.08 / Math.sqrt(plannedRounds) * (1 - (step - 1.0) / plannedRounds);
+      double rate = 0.065 / Math.sqrt(plannedRounds) * (1 - (step - 1.0) / plannedRounds);
       for (int index = 0; index < length; index++) {
         velocities[index] = momentum * velocities[index] + update[index];
         squareSums[index] += update[index] * update[index];
@@ -184,8 +184,8 @@ class DeltaOptimizerTest {
                 new Tensor("counts", List.of(5000)),
                 new Tensor("norms", List.of(1)),
                 new Tensor("weight", List.of(1)))),
-        "{'optimizer':'adam','learning_rate':0.25,'momentum':0,'statistics_phases':2,"
-            + "'statistics':{'counts':[0,0],'norms':[1,2]}}");
+        "{'optimizer':'adam','learning_rate':0.5,'momentum':0,'statistics_phases':2,"
+            + "'rate_factors':{'weight':0.5},'statistics':{'counts':[0,0],'norms':[1,2]}}");
     int[][] roundCounts = {{1, 0, 0}, {2, 0, 0}, {2, 1, 0}, {2, 2, 0}, {2, 3, 1}, {2, 4, 2}};
 
     for (int[] counts : roundCounts) {
@@ -216,7 +216,7 @@ class DeltaOptimizerTest {
       {'learning_rate':1}                                 | learning_rate needs
       {'optimizer':'adam','momentum':1}                   | momentum needs
       {'statistics':{'w':[0,1]}}                          | from 0 to statistics_phases
-      {'statistics_phases':1,'statistics':{'other':[0,0]}} | "other", which is frozen or not
+      {'statistics_phases':1,'statistics':{'other':[0,0]}} | "other", which is a frozen
       {'round_config':[1]}                                | run_plan is invalid
       """)
   void invalidPlanCannotBePublished(String plan, String message) throws IOException {

@@ -1,0 +1,204 @@
+"""A network's rounds, from a snapshot to the site's file. A stand-in sums the statistics."""
+
+import json
+import math
+
+import numpy as np
+import pytest
+from safetensors import safe_open
+from safetensors.numpy import load_file, save_file
+
+import nareva
+
+torch = pytest.importorskip("torch")
+
+from nareva import neural  # noqa: E402
+
+NORM_COUNTS = "nareva.gradient_norm_counts"
+CLIP_NORM = 0.5
+ENCODERS = [neural.Categories(["ward"], 98), neural.Numbers(["ph", "cost"]), neural.Label("died")]
+
+
+class Network(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.embedding = neural.CodeEmbedding(98, 2)
+        self.normalization = neural.NumberNormalization(2)
+        self.output = torch.nn.Linear(4, 1)
+        self.register_buffer("offset", torch.zeros(()))
+        self.register_buffer("count", torch.tensor(3))
+
+    def compute_loss(self, codes, numbers, labels):
+        features = torch.cat([self.embedding(codes).sum(1), self.normalization(numbers)], 1)
+        log_odds = self.output(features)[:, 0] + self.offset
+        return torch.nn.functional.binary_cross_entropy_with_logits(
+            log_odds, labels, reduction="none"
+        )
+
+
+def create_rows(count):
+    random = np.random.default_rng(0)
+    wards = ["rare", *random.choice(["icu", "medical"], count - 1, p=[0.1, 0.9])]
+    values = zip(wards, random.normal(7.4, 0.05, count), random.lognormal(9, 1, count), strict=True)
+    return [f"{i},{i},{ward},{ph},{cost},{i % 2}" for i, (ward, ph, cost) in enumerate(values)]
+
+
+def write_snapshot(directory, rows):
+    columns = {"mrn": "patient_id", "ph": "number", "cost": "number"}
+    manifest = {"format": 1, "path": "records.csv", "columns": columns}
+    (directory / "manifest.json").write_text(json.dumps(manifest))
+    (directory / "records.csv").write_text(
+        "\n".join(["nareva_patient,mrn,ward,ph,cost,died", *rows])
+    )
+    return directory / "records.csv"
+
+
+class Site:
+    def __init__(self, directory):
+        self.directory, self.model = directory, directory / "model"
+
+    def run_round(self, rows, loss_scale=1):
+        def prepare_training(task):
+            network = neural.load_network(Network(), task.weights)
+            records = neural.read_records(write_snapshot(self.directory, rows), "mrn", ENCODERS)
+            return neural.Training(
+                network, records, lambda *tensors: loss_scale * network.compute_loss(*tensors)
+            )
+
+        neural.run_network_trainer(prepare_training)
+        return load_file(self.directory / "output")
+
+    def read_metadata(self):
+        with safe_open(self.model, "numpy") as file:
+            return file.metadata()
+
+    def collect_statistics(self, rows, phase_count, loss_scale=1):
+        for phase in range(phase_count):
+            sums, weights = self.run_round(rows, loss_scale), load_file(self.model)
+            metadata = self.read_metadata()
+            for name, (first, _) in json.loads(metadata["run_plan"])["statistics"].items():
+                if first == phase:
+                    weights[name] = sums[name].astype(np.float32) / CLIP_NORM
+            metadata["run_progress"] = json.dumps({"step": phase + 1, "phase_length": 1})
+            save_file(weights, self.model, metadata)
+
+
+@pytest.fixture
+def site(tmp_path, monkeypatch):
+    torch.manual_seed(0)
+    neural.save_network(Network(), tmp_path / "model")
+    variables = {"MODEL": tmp_path / "model", "OUTPUT": tmp_path / "output", "ROUND": 1}
+    for name, value in {**variables, "UNIT": "patient", "CLIP_NORM": CLIP_NORM}.items():
+        monkeypatch.setenv(f"NAREVA_{name}", str(value))
+    return Site(tmp_path)
+
+
+def test_saves_adam_and_freezes_no_statistic(site):
+    metadata = site.read_metadata()
+    assert json.loads(metadata["frozen_tensors"]) == ["offset"]
+    assert json.loads(metadata["run_plan"]) == {
+        "optimizer": "adam",
+        "rate_factors": {},
+        "statistics_phases": 2,
+        "statistics": {
+            "embedding.code_counts": [0, 0],
+            "normalization.magnitude_counts": [0, 0],
+            "normalization.score_counts": [1, 1],
+            NORM_COUNTS: [1, 2],
+        },
+    }
+
+
+def test_lowers_the_rate_of_wide_layers_but_not_of_embeddings(site):
+    layers = [torch.nn.Embedding(9, 48), *(torch.nn.Linear(48, 9) for _ in range(3))]
+    layers[1].weight, layers[2].weight = layers[0].weight, layers[3].weight
+    neural.save_network(torch.nn.ModuleDict(zip("dcba", layers, strict=True)), site.model)
+    assert json.loads(site.read_metadata()["run_plan"])["rate_factors"] == {"a.weight": 0.25}
+
+
+def test_statistics_standardize_numbers_in_any_unit_and_scale_codes_by_frequency(site):
+    site.collect_statistics(create_rows(4000), 2)
+
+    network = neural.load_network(Network(), load_file(site.model))
+    codes, numbers, _ = neural.encode_csv(site.directory / "records.csv", ENCODERS)
+    outputs = network.normalization(numbers)
+    assert outputs.mean(0).tolist() == pytest.approx([0, 0], abs=0.1)
+    assert outputs.std(0).tolist() == pytest.approx([1, 1], abs=0.2)
+    assert network.normalization(torch.tensor([math.nan, 1e30])).tolist()[0] == 0
+    rare, common, uncommon = network.embedding.scales[codes[:, 0]].unique().tolist()
+    assert (rare, uncommon / common) == (0, pytest.approx(3, rel=0.1))
+
+
+@pytest.mark.parametrize("phase", range(3))
+def test_one_patient_changes_any_round_by_at_most_the_clip_norm(site, phase):
+    rows = create_rows(500)
+    site.collect_statistics(rows, phase)
+    others = site.run_round(rows)
+    changes = []
+    for added in [
+        ["x,x,icu,7.4,100,1"],
+        ["x,x,icu,1e37,-1e-30,1"] * 90,
+        ["x,x,other,,,0", "x,x,medical,7,0,1"],
+        ["x,x,icu,7.4,100,unknown"],
+    ]:
+        sums = site.run_round([*added, *rows])
+        changes.append(math.sqrt(sum(np.square(sums[n] - others[n]).sum() for n in sums)))
+
+    assert max(changes) == pytest.approx(0.99 * CLIP_NORM, abs=1e-9)
+
+
+def test_sends_the_negative_gradient_whatever_the_scale_of_the_loss(site):
+    rows = [row[:-1] + "1" for row in create_rows(500)]
+    initial = site.model.read_bytes()
+    biases = []
+    for loss_scale in [2**-10, 2**10]:
+        site.model.write_bytes(initial)
+        site.collect_statistics(rows, 2, loss_scale)
+        biases.append(site.run_round(rows, loss_scale)["output.bias"].item())
+
+    assert biases[0] == pytest.approx(biases[1])
+    assert biases[0] > 0.1 * CLIP_NORM * len(rows)
+
+
+def test_trial_computes_the_gradient_and_requires_one(site, monkeypatch):
+    monkeypatch.setenv("NAREVA_ROUND", "0")
+    assert site.run_round(create_rows(3))["output.bias"].any()
+    with pytest.raises(ValueError, match="no patient has a finite"):
+        site.run_round(["x,x,icu,7.4,100,unknown"])
+
+
+def test_site_without_records_sends_zeros(site):
+    assert not any(array.any() for array in site.run_round([]).values())
+
+
+def test_model_without_a_plan_is_clipped_to_the_clip_norm(site):
+    nareva.save_weights(Network(), site.model)
+    sums = site.run_round(["x,x,icu,7.4,100,1"], loss_scale=1000)
+    assert math.sqrt(sum(np.square(x).sum() for x in sums.values())) == pytest.approx(0.495)
+
+
+def test_other_trainers_refuse_a_model_with_statistics(site, monkeypatch):
+    monkeypatch.setenv("NAREVA_ROUND", "0")
+    with pytest.raises(ValueError, match="the model has statistics"):
+        nareva.run_trainer(lambda task: task.weights)
+    with pytest.raises(ValueError, match="no update has the statistic"):
+        nareva.run_patient_trainer(lambda _: [{"output.bias": [1.0]}])
+
+
+def test_encoders_ignore_case_and_spaces_and_pad_sequences(tmp_path):
+    file = tmp_path / "rows.csv"
+    file.write_text('Ward,Codes,Last,pH,Died\n ICU,"[I10, e11]",N18,<7,Yes\n\nicu,,i10,?,x\n')
+    sequence = neural.CodeSequence(["codes", "last"], 1000, length=2)
+
+    wards, codes, numbers, labels = neural.encode_csv(
+        file, [ENCODERS[0], sequence, neural.Numbers(["ph"]), ENCODERS[2]]
+    )
+
+    assert wards[0] == wards[1] > 0
+    assert codes[1].tolist() == [codes[0, 0], 0] and codes[0, 1] not in (0, codes[0, 0])
+    np.testing.assert_equal([numbers[:, 0].numpy(), labels.numpy()], [[7, np.nan], [1, np.nan]])
+
+
+def test_refuses_numbers_that_the_import_did_not_normalize(tmp_path):
+    with pytest.raises(ValueError, match="'ward' .* was not imported as a number"):
+        neural.read_records(write_snapshot(tmp_path, []), "mrn", [neural.Numbers(["ward"])])
