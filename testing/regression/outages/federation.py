@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import signal
 import sqlite3
 import subprocess
@@ -82,6 +83,19 @@ class Node:
             self.send_signal(signal_number)
             self.process.wait(120)
             self.process = None
+
+    def save_disk(self):
+        """Copies the data directory of the paused process, as a volume snapshot would."""
+        shutil.rmtree(self.directories[0] / "data.old", ignore_errors=True)
+        self.send_signal(signal.SIGSTOP)
+        time.sleep(0.1)
+        shutil.copytree(self.directories[0] / "data", self.directories[0] / "data.old")
+        self.send_signal(signal.SIGCONT)
+
+    def roll_back_disk(self):
+        self.stop()
+        shutil.rmtree(self.directories[0] / "data")
+        (self.directories[0] / "data.old").rename(self.directories[0] / "data")
 
     def is_ready(self):
         return bool(fetch_text(self.metrics_port, "/readyz"))
@@ -187,6 +201,8 @@ class Federation:
             for node in self.groups["national"]:
                 if body := fetch_text(node.http_port, "/v1/models/latest"):
                     version = json.loads(body)
+                    if version["round"] < max(self.versions, default=0):
+                        self.print_event(f"RESULT WRONG: {node.name} served round {version['round']} as the latest")
                     self.versions.setdefault(version["round"], {**version, "served_time": time.time()})
                     break
             time.sleep(0.2)

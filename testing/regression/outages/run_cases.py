@@ -101,34 +101,17 @@ def restart_replicas_in_turn(federation):
 
 
 def kill_region(federation):
-    """All replicas of region d die after its first receipt. After one more round, the operator moves its sites to region a."""
+    """All replicas of region d die after its first receipt. They return after one more round."""
     round_number, replicas = wait_for_first_receipt(federation, "d")
     kill_nodes(replicas)
     federation.measure_recovery(round_number, "region d dead")
     federation.measure_recovery(round_number + 1, "region d still dead")
-    sites = [f"d-site-{index}" for index in range(SITES_PER_REGION)]
-    executor = ThreadPoolExecutor(4)
-    executor.submit(
-        federation.run_command,
-        "model",
-        "get",
-        federation.root / "nodes" / sites[0],
-        "-o",
-        "model.safetensors",
-        timeout_s=40,
-    )
+    federation.run_command("model", "get", federation.root / "nodes" / "d-site-0", "-o", "model.safetensors")
     print_status(federation)
-    federation.sign_roster(*[argument for site in sites for argument in ("--move", f"{site}=a")])
-    federation.run_command("roster", "publish", federation.root, federation.roster_file)
-    list(
-        executor.map(
-            lambda site: federation.run_command(
-                "enrol", "install", federation.root / "nodes" / site, federation.roster_file
-            ),
-            sites,
-        )
-    )
-    federation.measure_recovery(round_number + 2, "10 sites moved")
+    federation.start_all_nodes()
+    federation.measure_recovery(federation.wait_for_next_spec(), "region d returned")
+    is_home = wait_for_log_text(replicas, f"round {round_number + 2}: accepted")
+    federation.print_event(f"RESULT region d serves its sites again: {bool(is_home)}")
 
 
 def crash_regional_replica_during_maintenance(federation):
@@ -159,6 +142,44 @@ def kill_national_group(federation):
     kill_nodes(federation.groups["national"])
     restart_nodes(federation.groups["national"][:2])
     measure_national_stall(federation, round_number, federation.groups["national"][:2])
+
+
+def roll_back_regional_replica_during_maintenance(federation):
+    """One follower of region c is stopped cleanly. The leader crashes in mid-round, and restarts with the previous round's disk."""
+    roll_back_during_maintenance(federation, "c")
+
+
+def roll_back_national_replica_during_maintenance(federation):
+    """The same in the national group."""
+    roll_back_during_maintenance(federation, "national")
+
+
+def roll_back_during_maintenance(federation, group):
+    crashed, _, stopped = federation.sort_leader_first(group)
+    crashed.save_disk()
+    federation.wait_for_version(federation.wait_for_next_spec(), STALL_TIMEOUT_S)
+    stopped.stop(signal.SIGTERM)
+    round_number, _ = wait_for_first_receipt(federation, "c")
+    crashed.roll_back_disk()
+    crashed.start()
+    federation.measure_recovery(round_number, f"group {group}: one stopped, one rolled back", STALL_TIMEOUT_S)
+
+
+def roll_back_national_majority(federation):
+    """All national replicas are killed in mid-round. Two restart with the previous round's disks, and the third 30 s later."""
+    *rolled_back, intact = federation.groups["national"]
+    for node in rolled_back:
+        node.save_disk()
+    federation.wait_for_version(federation.wait_for_next_spec(), STALL_TIMEOUT_S)
+    round_number, _ = wait_for_first_receipt(federation, "a")
+    kill_nodes(federation.groups["national"])
+    for node in rolled_back:
+        node.roll_back_disk()
+        node.start()
+    body = wait_until(lambda: "".join(fetch_text(node.http_port, "/v1/models/latest") for node in rolled_back), 30)
+    federation.print_event(f"RESULT 2 rolled-back replicas answer: {body or 'nothing for 30 s'}")
+    intact.start()
+    federation.measure_recovery(round_number, "intact replica started", STALL_TIMEOUT_S)
 
 
 def measure_national_stall(federation, round_number, restarted_nodes):

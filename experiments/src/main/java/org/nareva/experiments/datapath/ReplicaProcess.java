@@ -121,7 +121,7 @@ final class ReplicaProcess extends AggregatorGrpc.AggregatorImplBase {
     return new GroupConfig(
         groupId,
         selfId,
-        ids,
+        () -> ids,
         getAddress.apply(selfId),
         getAddress,
         Files.createDirectories(config.getDataDirectory().resolve(groupId)),

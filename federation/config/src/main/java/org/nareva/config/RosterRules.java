@@ -166,11 +166,19 @@ public final class RosterRules {
     if (before.isEmpty()) {
       return;
     }
-    ConfigException.require(
-        getIds(before).equals(getIds(after)),
-        "group %s must keep the replica ids %s; use --replace or --revoke for one of them",
-        groupId,
-        getIds(before));
+    // They elect the leader that changes the voters, and sign versions until the others catch up.
+    List<Member> kept = after.stream().filter(each -> getIds(before).contains(each.id())).toList();
+    int largerSize = Math.max(before.size(), after.size());
+    if (!getIds(before).equals(getIds(after))) {
+      long unchangedCount = kept.size() - countChanged(previous, kept);
+      ConfigException.require(
+          2 * unchangedCount > largerSize,
+          "group %s would keep %d of its replicas unchanged, which is no majority of %d; add or remove fewer in one roster",
+          groupId,
+          unchangedCount,
+          largerSize);
+      return;
+    }
     long changedCount = countChanged(previous, after);
     int limit = Math.max(1, (before.size() - 1) / 2);
     ConfigException.require(

@@ -76,7 +76,7 @@ public final class GroupClient implements Upstream {
   private final String groupId;
   private final String selfId;
   private final String selfGroupId;
-  private final List<ManagedChannel> channels = new ArrayList<>();
+  private final GroupReplicas replicas;
   private final LeaderTracker tracker;
   private final Backoff backoff;
 
@@ -88,18 +88,8 @@ public final class GroupClient implements Upstream {
     this.groupId = groupId;
     this.selfId = config.getSelf().id();
     this.selfGroupId = config.getSelf().group();
-    List<Replica> replicas = new ArrayList<>();
-    for (Member member : config.getRoster().getReplicas(groupId)) {
-      MemberChannel channel = Channels.open(config, member);
-      channels.add(channel);
-      replicas.add(
-          new Replica(
-              member.id(),
-              ClientInterceptors.intercept(channel, interceptors),
-              channel::isUnresponsive,
-              null));
-    }
-    if (replicas.isEmpty()) {
+    replicas = new GroupReplicas(config, groupId, interceptors);
+    if (replicas.getCurrent().isEmpty()) {
       throw new IllegalArgumentException("the roster has no replica in group " + groupId);
     }
     boolean usesRelays =
@@ -112,7 +102,7 @@ public final class GroupClient implements Upstream {
             config.getSelf().role() == Role.SITE
                 ? config.getRoster().getSites(selfGroupId).size()
                 : 1);
-    tracker = new LeaderTracker(replicas, usesRelays, rosters::observeStatus);
+    tracker = new LeaderTracker(replicas::getCurrent, usesRelays, rosters::observeStatus);
   }
 
   @Override
@@ -423,17 +413,13 @@ public final class GroupClient implements Upstream {
 
   /** Returns whether a roster has moved the caller, or has removed or recreated the group. */
   public boolean isObsolete() {
-    return !config.getSelf().group().equals(selfGroupId)
-        || !config.getRoster().getReplicas(groupId).stream()
-            .map(Member::id)
-            .collect(toSet())
-            .equals(tracker.getReplicas().stream().map(Replica::id).collect(toSet()));
+    return !config.getSelf().group().equals(selfGroupId) || replicas.isReplaced();
   }
 
   @Override
   public void close() {
     closed = true;
-    channels.forEach(ManagedChannel::shutdownNow);
+    replicas.close();
   }
 
   /** An invalid answer fails only the attempt, since another replica may give a valid one. */

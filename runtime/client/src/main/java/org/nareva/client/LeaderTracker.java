@@ -1,5 +1,6 @@
 package org.nareva.client;
 
+import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -40,7 +41,7 @@ final class LeaderTracker {
 
   private static final Duration DIRECT_PROBE_INTERVAL = Duration.ofSeconds(1);
 
-  private final List<Replica> replicas;
+  private final Supplier<List<Replica>> replicas;
   private final boolean usesRelays;
   private final RelaySelector relays = new RelaySelector();
   private final Set<Replica> failedProbes = ConcurrentHashMap.newKeySet();
@@ -57,16 +58,16 @@ final class LeaderTracker {
   private volatile long lastDirectProbeNanos = System.nanoTime();
 
   LeaderTracker(
-      List<Replica> replicas,
+      Supplier<List<Replica>> replicas,
       boolean usesRelays,
       BiConsumer<Replica, ReplicaStatus> statusListener) {
     this.usesRelays = usesRelays;
     this.statusListener = statusListener;
-    this.replicas = List.copyOf(replicas);
+    this.replicas = replicas;
   }
 
   List<Replica> getReplicas() {
-    return replicas;
+    return replicas.get();
   }
 
   @Nullable Leader getLeader() {
@@ -114,7 +115,7 @@ final class LeaderTracker {
   }
 
   void probeAll() {
-    replicas.forEach(this::startProbe);
+    getReplicas().forEach(this::startProbe);
   }
 
   /** Makes the next call discover the leader again. Calls in flight continue. */
@@ -219,7 +220,7 @@ final class LeaderTracker {
   }
 
   private Optional<Replica> findReplica(String id) {
-    return replicas.stream().filter(replica -> replica.id().equals(id)).findAny();
+    return getReplicas().stream().filter(replica -> replica.id().equals(id)).findAny();
   }
 
   /** Routes through {@code follower} if the leader that it names has no working route. */

@@ -1,5 +1,6 @@
 package org.nareva.replication;
 
+import java.util.function.Supplier;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -14,14 +15,15 @@ import javax.net.ssl.X509ExtendedTrustManager;
 /**
  * One replica's view of its group.
  *
- * @param peerIds every replica of the group, {@code selfId} included
+ * @param replicaIds the replicas that the group should have now. The leader changes the voters to
+ *     them, which needs a majority of the old and of the new ones to stay.
  * @param dialAddress the address at which this replica reaches a peer; never stored or shared
  * @param trustManager must admit this group's replicas only; open connections consult it too
  */
 public record GroupConfig(
     String groupId,
     String selfId,
-    List<String> peerIds,
+    Supplier<List<String>> replicaIds,
     InetSocketAddress listenAddress,
     Function<String, InetSocketAddress> dialAddress,
     Path dataDirectory,
@@ -37,18 +39,16 @@ public record GroupConfig(
           id -> UUID.nameUUIDFromBytes(id.getBytes(StandardCharsets.UTF_8)).toString());
 
   public GroupConfig {
-    peerIds = List.copyOf(peerIds);
-    if (!peerIds.contains(selfId) || Set.copyOf(peerIds).size() != peerIds.size()) {
+    List<String> ids = replicaIds.get();
+    if (!ids.contains(selfId) || Set.copyOf(ids).size() != ids.size()) {
       throw new IllegalArgumentException(
-          "peerIds " + peerIds + " must be distinct and include selfId " + selfId);
+          "replicaIds " + ids + " must be distinct and include selfId " + selfId);
     }
   }
 
   public List<String> getOtherIds() {
-    return peerIds.stream().filter(id -> !id.equals(selfId)).toList();
+    return replicaIds.get().stream().filter(id -> !id.equals(selfId)).toList();
   }
 
-  public int getMajority() {
-    return peerIds.size() / 2 + 1;
-  }
+  
 }

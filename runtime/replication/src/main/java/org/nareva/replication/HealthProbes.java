@@ -1,5 +1,6 @@
 package org.nareva.replication;
 
+import java.util.function.Supplier;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -46,11 +47,13 @@ public final class HealthProbes {
   public final WorkMonitor work;
   private final GroupConfig config;
   private final PeerNetwork network;
+  private final Supplier<Voters> voters;
   private volatile @Nullable Listener listener;
   private volatile boolean hasFailedProbe;
   private volatile long writeFailureExpiryNanos = System.nanoTime();
 
-  HealthProbes(GroupConfig config, PeerNetwork network, WorkMonitor work) {
+  HealthProbes(GroupConfig config, PeerNetwork network, Supplier<Voters> voters, WorkMonitor work) {
+    this.voters = voters;
     this.work = work;
     this.config = config;
     this.network = network;
@@ -125,8 +128,7 @@ public final class HealthProbes {
   /** Sends {@link #COPY_SIZE} bytes to every peer, and returns whether a majority has them. */
   public boolean copyToMajority() throws InterruptedException {
     return Futures.awaitSuccesses(
-        network.getPeers(),
-        config.getMajority() - 1,
+        getPeerIds().stream().map(network::getPeer).toList(), voters.get().getRequiredPeerCount(),
         peer ->
             peer.callBulk(PeerMethod.DISCARD_PROBE, () -> Unpooled.wrappedBuffer(COPY_CONTENT)));
   }
@@ -152,15 +154,12 @@ public final class HealthProbes {
     return network.getSentByteCount();
   }
 
+  /** Returns the other voters. */
   public List<String> getPeerIds() {
-    return config.getOtherIds();
+    return voters.get().getPeerIds();
   }
 
   public Future<byte[]> askPeer(String peerId, byte[] request, Duration timeout) {
-    try {
-      return network.getPeer(peerId).startCall(PeerMethod.CHECK_HEALTH, request, timeout);
-    } catch (IOException e) {
-      return CompletableFuture.failedFuture(e);
-    }
+    return network.getPeer(peerId).startCall(PeerMethod.CHECK_HEALTH, request, timeout);
   }
 }

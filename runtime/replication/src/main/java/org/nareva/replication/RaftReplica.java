@@ -40,6 +40,8 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
   private final PeerNetwork network;
   private final ReplicatedPayloads payloads;
   private final PayloadBacklog backlog;
+  private final PushBarrier barrier;
+  private final PayloadMaintenance maintenance;
   private final HealthProbes health;
   private final RaftNode node;
 
@@ -55,7 +57,7 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
     Deque<AutoCloseable> resources = new ArrayDeque<>();
     try {
       RaftReplica replica = new RaftReplica(config, application, resources);
-      replica.startServices(application);
+      replica.startServices();
       return replica;
     } catch (IOException | RuntimeException e) {
       closeAll(resources);
@@ -75,38 +77,31 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
     store = new BlobStore(config.dataDirectory(), this::handlePayloadWriteFailure);
     network = new PeerNetwork(config);
     resources.push(network);
-    health = new HealthProbes(config, network, store.work);
+    health = new HealthProbes(config, network, this::getVoters, store.work);
     payloads =
         new ReplicatedPayloads(
-            store, network.getPeers(), config, this::getLeaderTerm, health::reportSlowStep);
+            store, network, this::getVoters, this::getPayloadHolders, this::getLeaderTerm, health::reportSlowStep);
     resources.push(payloads::close);
     node = new RaftNode(config, network, application, this, store.work, this::handleFatalError);
     resources.push(node);
     resources.push(network); // Again, so that no call reaches Ratis while it closes.
     backlog =
         new PayloadBacklog(
-            store, network.getPeers(), config.getMajority(), node.getState(), application);
+            store, network, this::getVoters, node.getState(), application);
+    barrier = new PushBarrier(config.selfId(), node, network, payloads);
+    maintenance = new PayloadMaintenance(config.selfId(), store, payloads, backlog, barrier, node, application::mayRecoverCommands);
   }
 
-  private void startServices(ReplicatedState application) throws IOException {
+  private void startServices() throws IOException {
     Map<PeerMethod, PeerNetwork.Handler> handlers = node.start();
     var payloadService = new PayloadService(store);
-    var barrier = new PushBarrier(config.selfId(), node, network, payloads);
     handlers.put(PeerMethod.LIST_PUSHES, _ -> barrier.listPushes());
     handlers.put(PeerMethod.GET_PAYLOAD_STATUS, payloadService::handleStatus);
     handlers.put(PeerMethod.PUSH_PAYLOAD, createPushHandler(payloadService));
     handlers.put(PeerMethod.READ_PAYLOAD, payloadService::handleRead);
+    handlers.put(PeerMethod.FETCH_ALL_PAYLOADS, _ -> { fetchAllPayloads(); return new byte[0]; });
     health.addHandlers(handlers);
     network.startServer(handlers);
-    var maintenance =
-        new PayloadMaintenance(
-            config.selfId(),
-            store,
-            payloads,
-            backlog,
-            barrier,
-            node,
-            application::mayRecoverCommands);
     startThread("repair", maintenance::runRepair);
     startThread("deletion", maintenance::runDeletion);
     startThread("scrub", maintenance::runScrub);
@@ -139,6 +134,20 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
   @Override
   public int countMissing() {
     return backlog.findMissing().size();
+  }
+
+  @Override
+  public void fetchAllPayloads() throws IOException {
+    maintenance.fetchAllPayloads();
+  }
+
+  @Override
+  public Voters getVoters() {
+    return node.getVoters();
+  }
+
+  private Voters getPayloadHolders() {
+    return node.getMembership().getPayloadHolders();
   }
 
   private void startThread(String name, Step body) {
@@ -227,7 +236,7 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
 
   @Override
   public boolean hasAllPayloads() {
-    return isReady() && backlog.hasAllPayloads();
+    return isReady() && node.getMembership().isMember() && backlog.hasAllPayloads();
   }
 
   @Override

@@ -49,7 +49,7 @@ public interface ReplicaGroup extends AutoCloseable {
   boolean isIsolated();
 
   /**
-   * Returns whether this replica is ready and a whole copy. It becomes ready without payloads that
+   * Returns whether this replica is ready, a voter and a whole copy. It becomes ready without payloads that
    * no reachable peer has. New payloads that are still on their way here do not count.
    */
   boolean hasAllPayloads();
@@ -59,6 +59,9 @@ public interface ReplicaGroup extends AutoCloseable {
    * peer's, is from another history. It then stays unready, and its peers can still read its files.
    */
   Optional<String> findRefusal();
+
+  /** Returns the voters of this replica's log, which the leader changes to the listed replicas. */
+  Voters getVoters();
 
   Watermarks getWatermarks();
 

@@ -1,5 +1,8 @@
 package org.nareva.replication;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.apache.ratis.util.function.CheckedConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nareva.replication.TestCluster.waitUntil;
 
@@ -41,8 +44,62 @@ class RandomFaultTest {
     runFaults(3, /* restartsMajority= */ true);
   }
 
+  /** Each fault strikes at a random time in the growth from 3 to 5 replicas, or in a later shrink. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void changesOfTheVotersKeepEveryConfirmedCommandAndPayload(int kind) throws Exception {
+    SplittableRandom random = new SplittableRandom(kind + FAULT_COUNT);
+    runUnderLoad(
+        3,
+        cluster -> {
+          List<Node> added = List.of(cluster.addNode(), cluster.addNode());
+          cluster.listReplicas(cluster.nodes);
+          for (Node node : added) {
+            node.start();
+          }
+          // A new replica has no old disk.
+          Node target = kind == 1 || kind == 5 ? cluster.nodes.getFirst() : cluster.awaitLeader();
+          waitUntil(() -> added.stream().anyMatch(node -> node.group.isReady()));
+          Thread.sleep(random.nextInt(100));
+          injectFault(cluster, target, kind);
+          cluster.awaitVoters(cluster.nodes);
+
+          List<Node> removed = List.of(cluster.nodes.get(1), cluster.nodes.get(2));
+          cluster.nodes.removeAll(removed);
+          cluster.listReplicas(cluster.nodes);
+          for (Node node : removed) {
+            node.close();
+          }
+          Thread.sleep(random.nextInt(1500));
+          // Until the removals are committed, every remaining replica is needed.
+          injectFault(cluster, cluster.nodes.getFirst(), kind == 2 || kind == 3 ? 4 : kind);
+          cluster.awaitVoters(cluster.nodes);
+          awaitProgress();
+        });
+  }
+
   private void runFaults(int size, boolean restartsMajority) throws Exception {
     SplittableRandom random = new SplittableRandom(size);
+    runUnderLoad(
+        size,
+        cluster -> {
+          for (int index = 0; index < FAULT_COUNT; index++) {
+            Node target =
+                random.nextBoolean()
+                    ? cluster.awaitLeader()
+                    : cluster.nodes.get(random.nextInt(size));
+            if (restartsMajority) {
+              restartMajority(cluster, target, index % 3);
+            } else {
+              injectFault(cluster, target, index % 6);
+            }
+            waitUntil(() -> cluster.nodes.stream().allMatch(node -> node.group.isReady()));
+            awaitProgress();
+          }
+        });
+  }
+
+  private void runUnderLoad(int size, CheckedConsumer<TestCluster, Exception> faults) throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, size)) {
       for (Node node : cluster.nodes) {
         node.backUpDisk();
@@ -50,19 +107,7 @@ class RandomFaultTest {
       Future<Integer> writer = Futures.startTask(() -> writeUntilStopped(cluster));
       Future<Integer> reader = Futures.startTask(() -> readUntilStopped(cluster));
       try {
-        for (int index = 0; index < FAULT_COUNT; index++) {
-          Node target =
-              random.nextBoolean()
-                  ? cluster.awaitLeader()
-                  : cluster.nodes.get(random.nextInt(size));
-          if (restartsMajority) {
-            restartMajority(cluster, target, index % 3);
-          } else {
-            injectFault(cluster, target, index % 6);
-          }
-          waitUntil(() -> cluster.nodes.stream().allMatch(node -> node.group.isReady()));
-          awaitProgress();
-        }
+        faults.accept(cluster);
       } finally {
         running = false;
       }
@@ -144,7 +189,8 @@ class RandomFaultTest {
   private int readUntilStopped(TestCluster cluster) throws InterruptedException {
     int readCount = 0;
     for (int index = 0; running; index++) {
-      Node node = cluster.nodes.get(index % cluster.nodes.size());
+      List<Node> started = cluster.nodes.stream().filter(each -> each.group != null).toList();
+      Node node = started.get(index % started.size());
       Set<String> expected = Set.copyOf(confirmed.keySet());
       ReplicaGroup group = node.group;
       TestState state = node.state;

@@ -1,5 +1,7 @@
 package org.nareva.replication;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -82,6 +84,41 @@ class SnapshotTest {
       commitUntilPurged(cluster);
 
       assertThat(TestLogs.findFiles(node.getDirectory(), "snapshot\\.[0-9_]+")).isNotEmpty();
+    }
+  }
+
+  /** The leader's last configuration entry follows its snapshot, which has the change. */
+  @Test
+  void snapshotGivesAnOldDiskTheVotersOfItsIndex() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node old = cluster.nodes.getFirst();
+      old.backUpDisk();
+      Node added = cluster.addNode();
+      cluster.listReplicas(cluster.nodes);
+      added.start();
+      cluster.awaitVoters(cluster.nodes);
+      old.rollBackDisk();
+      commitUntilPurged(cluster, old);
+      // More than one batch of appends precedes the next term.
+      for (var proposal : proposeBatch(cluster.awaitLeader(), "later-", 600)) {
+        proposal.exceptionally(_ -> null).get();
+      }
+      Node leader = cluster.awaitLeader();
+      leader.stop();
+      leader.start();
+      var _ = cluster.commit("last");
+
+      old.start();
+      Set<Integer> voterCounts = new HashSet<>();
+      TestCluster.waitUntil(
+          () -> {
+            List<String> commands = old.state.getCommands();
+            if (commands.stream().anyMatch(each -> each.startsWith("later-") || each.equals("last"))) {
+              voterCounts.add(old.group.getVoters().ids().size());
+            }
+            return commands.contains("last");
+          });
+      assertThat(voterCounts).containsExactly(4);
     }
   }
 

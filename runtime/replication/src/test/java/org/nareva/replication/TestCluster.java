@@ -1,5 +1,9 @@
 package org.nareva.replication;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -40,7 +44,7 @@ public final class TestCluster implements AutoCloseable {
   /** Long enough for an election that must not succeed to have been tried. */
   static final Duration ELECTION_WINDOW = Duration.ofSeconds(5);
 
-  final List<Node> nodes = new ArrayList<>();
+  final List<Node> nodes = new CopyOnWriteArrayList<>();
   final TestWatermarkStore store = new TestWatermarkStore();
   private final Path directory;
   private Duration backgroundCopyDelay = Duration.ZERO;
@@ -50,7 +54,11 @@ public final class TestCluster implements AutoCloseable {
 
   final class Node {
     final String id;
-    final Map<String, TestLink> links = new HashMap<>();
+    final Map<String, TestLink> links = new ConcurrentHashMap<>();
+
+    /** The replicas in this node's roster. */
+    volatile List<String> listedIds = List.of();
+
     volatile ReplicaGroup group;
     volatile TestState state;
 
@@ -89,7 +97,7 @@ public final class TestCluster implements AutoCloseable {
               new GroupConfig(
                   groupId,
                   id,
-                  nodes.stream().map(node -> node.id).toList(),
+                  () -> listedIds,
                   listenAddress,
                   peerId -> links.get(peerId).getAddress(),
                   getDirectory(),
@@ -107,6 +115,13 @@ public final class TestCluster implements AutoCloseable {
       address = Optional.empty();
       if (group != null) {
         group.close();
+      }
+    }
+
+    void close() throws IOException {
+      stop();
+      for (TestLink link : links.values()) {
+        link.close();
       }
     }
 
@@ -161,12 +176,34 @@ public final class TestCluster implements AutoCloseable {
   TestCluster(Path directory, int size) throws IOException {
     this.directory = directory;
     for (int index = 0; index < size; index++) {
-      nodes.add(new Node("replica-" + index));
+      var _ = addNode();
     }
+    listReplicas(nodes);
+  }
+
+  /** Adds a stopped node, which no roster lists yet. */
+  Node addNode() throws IOException {
+    Node added = new Node("replica-" + nodes.size());
     for (Node node : nodes) {
-      for (Node target : getOthers(node)) {
-        node.links.put(target.id, new TestLink(() -> target.address));
-      }
+      node.links.put(added.id, new TestLink(() -> added.address));
+      added.links.put(node.id, new TestLink(() -> node.address));
+    }
+    nodes.add(added);
+    return added;
+  }
+
+  /** Gives {@code listed} a roster of themselves, which cuts their links to every other node. */
+  void listReplicas(List<Node> listed) {
+    for (Node node : listed) {
+      node.listedIds = listed.stream().map(each -> each.id).toList();
+      getOthers(node).stream().filter(other -> !listed.contains(other)).forEach(other -> setCut(node, other, true));
+    }
+  }
+
+  void awaitVoters(List<Node> expected) throws InterruptedException {
+    Set<String> ids = expected.stream().map(node -> node.id).collect(Collectors.toSet());
+    for (Node node : expected) {
+      waitUntil(() -> node.group.getVoters().ids().equals(ids) && node.group.hasAllPayloads());
     }
   }
 
@@ -287,9 +324,7 @@ public final class TestCluster implements AutoCloseable {
   public void close() throws IOException {
     nodes.forEach(Node::stop);
     for (Node node : nodes) {
-      for (TestLink link : node.links.values()) {
-        link.close();
-      }
+      node.close();
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.nareva.replication;
 
+import java.util.concurrent.Semaphore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
@@ -19,6 +20,10 @@ import org.nareva.storage.BlobId;
 final class TestState implements ReplicatedState {
   final AtomicInteger restoreCount = new AtomicInteger();
   final Queue<byte[]> attachments = new ConcurrentLinkedQueue<>();
+
+  /** No command is applied while a test holds the permit. */
+  final Semaphore applyGate = new Semaphore(1);
+
   volatile boolean isIdle;
   volatile String attachment = "";
   volatile Runnable leadershipListener = () -> {};
@@ -47,7 +52,13 @@ final class TestState implements ReplicatedState {
   }
 
   @Override
-  public synchronized byte[] apply(byte[] command) {
+  public byte[] apply(byte[] command) {
+    applyGate.acquireUninterruptibly();
+    applyGate.release();
+    return applyCommand(command);
+  }
+
+  private synchronized byte[] applyCommand(byte[] command) {
     String text = new String(command, UTF_8);
     if (text.equals("fail")) {
       throw new IllegalStateException("planted failure");
@@ -79,7 +90,7 @@ final class TestState implements ReplicatedState {
     commands.clear();
     inUse.clear();
     reserved.clear();
-    new String(snapshot, UTF_8).lines().forEach(line -> apply(line.getBytes(UTF_8)));
+    new String(snapshot, UTF_8).lines().forEach(line -> applyCommand(line.getBytes(UTF_8)));
     restoreCount.incrementAndGet();
   }
 

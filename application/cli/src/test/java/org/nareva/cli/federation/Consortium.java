@@ -46,6 +46,10 @@ final class Consortium {
 
   /** Deploys one region of 9 sites, without {@code init}. */
   Consortium(Path path) throws IOException {
+    this(path, SETTINGS);
+  }
+
+  Consortium(Path path, String settings) throws IOException {
     directory = new FederationDirectory(Files.createDirectories(path.resolve("federation")));
     rootPublicKey = runSuccessfully("roster", "keygen", directory.getRootKeyFile()).strip();
     List<Path> requests = new ArrayList<>(requestRegion("north", 3, 9));
@@ -63,7 +67,7 @@ final class Consortium {
         "--root-key",
         directory.getRootKeyFile(),
         "--settings",
-        writeFile(SETTINGS),
+        writeFile(settings),
         "-o",
         rosterFile,
         "--add",

@@ -142,7 +142,8 @@ class EnrolmentInputTest {
 
   @Test
   void refusesChangesThatARunningFederationCannotFollow() throws IOException {
-    assertSignRefused("must keep the replica ids", "--remove", "north-replica-0");
+    assertSignRefused("no majority of 3", "--remove", "north-replica-0", "north-replica-1");
+    assertSignRefused("no majority of 3", "--remove", "national-0", "--revoke", "national-1");
     assertSignRefused("change at most 1", "--revoke", "national-0", "national-1");
     assertSignRefused("expected 7 key holders", "--remove", "keyholder-0");
     assertSignRefused("needs an operator", "--remove", "operator");

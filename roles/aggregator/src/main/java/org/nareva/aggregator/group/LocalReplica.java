@@ -1,5 +1,6 @@
 package org.nareva.aggregator.group;
 
+import java.util.concurrent.ConcurrentHashMap;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import java.io.IOException;
@@ -92,6 +93,7 @@ public final class LocalReplica implements AutoCloseable {
       new RecoveryGrace(System.nanoTime() - Duration.ofDays(3650).toNanos());
 
   private final CommandBatcher batcher;
+  private final Map<String, ManagedChannel> peerChannels = new ConcurrentHashMap<>();
 
   /** Empty in {@link #home}. */
   private final String adoptedRegionId;
@@ -166,12 +168,9 @@ public final class LocalReplica implements AutoCloseable {
         timed.phaseStartedAtNanos());
   }
 
-  /** Returns a new channel to each other replica of this group, by id. The caller closes them. */
-  public Map<String, ManagedChannel> openPeerChannels() {
-    Member self = config.getSelf();
-    return getRoster().getReplicas(self.group()).stream()
-        .filter(peer -> !peer.id().equals(self.id()))
-        .collect(Collectors.toMap(Member::id, peer -> Channels.open(config, peer)));
+  /** Returns the channel to another replica of this group, which closes with this replica. */
+  public ManagedChannel getPeerChannel(Member peer) {
+    return home.peerChannels.computeIfAbsent(peer.id(), _ -> Channels.open(config, peer));
   }
 
   /** Returns whether {@link #isStorageUnavailable} covers the peers' disks in this term. */
@@ -323,6 +322,7 @@ public final class LocalReplica implements AutoCloseable {
 
   @Override
   public void close() {
+    peerChannels.values().forEach(ManagedChannel::shutdownNow);
     group.close();
   }
 
@@ -340,11 +340,11 @@ public final class LocalReplica implements AutoCloseable {
     return new GroupConfig(
         self.group(),
         self.id(),
-        config.getRoster().getReplicas(self.group()).stream().map(Member::id).toList(),
+        () -> config.getRoster().getReplicas(self.group()).stream().map(Member::id).toList(),
         config.getRaftListenAddress().toSocketAddress(),
         peerId ->
             config
-                .getRaftDialAddress(config.getRoster().findMember(peerId).orElseThrow())
+                .getRaftDialAddress(config.getRoster().findMember(peerId).orElseThrow(() -> new IllegalStateException("the roster omits " + peerId)))
                 .toSocketAddress(),
         config.getDataDirectory(),
         Tls.createKeyManager(config),

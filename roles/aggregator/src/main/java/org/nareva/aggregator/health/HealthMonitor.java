@@ -399,6 +399,5 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
     thread.interrupt();
     idleDiskThread.interrupt();
     trials.close();
-    steps.close();
   }
 }

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.health;
 
+import org.nareva.config.Member;
 import io.grpc.ManagedChannel;
 import java.io.IOException;
 import java.time.Duration;
@@ -21,7 +22,7 @@ import org.nareva.replication.Futures;
 import org.nareva.replication.HealthProbes;
 
 /** Performs each {@link LeaderStep} on this replica, whether or not it leads. */
-final class LeaderSteps implements StepTrials.Performer, AutoCloseable {
+final class LeaderSteps implements StepTrials.Performer {
   static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   // Each is longer than the interval of a child's heartbeats in that state.
@@ -34,7 +35,6 @@ final class LeaderSteps implements StepTrials.Performer, AutoCloseable {
   private final LocalReplica replica;
   private final TierRole role;
   private final ChildMonitor children;
-  private final Collection<ManagedChannel> signers;
 
   /** Whether the leader is recovering, as it last said. */
   volatile boolean isRecovering;
@@ -43,7 +43,6 @@ final class LeaderSteps implements StepTrials.Performer, AutoCloseable {
     this.replica = replica;
     this.role = role;
     this.children = children;
-    signers = replica.tier == Tier.NATIONAL ? replica.openPeerChannels().values() : List.of();
   }
 
   @Override
@@ -51,7 +50,7 @@ final class LeaderSteps implements StepTrials.Performer, AutoCloseable {
     return switch (step) {
       case UPSTREAM -> role.reachesUpstream(TIMEOUT);
       case REGIONS -> role.reachesRegion(TIMEOUT);
-      case SIGNERS -> reachesSigners();
+      case SIGNERS -> replica.tier != Tier.NATIONAL || reachesSigners();
       case DISK -> probeDisk();
       case WORK -> finishesWork();
       case COPY -> replica.group.getHealthProbes().copyToMajority();
@@ -113,17 +112,17 @@ final class LeaderSteps implements StepTrials.Performer, AutoCloseable {
 
   private boolean reachesSigners() throws InterruptedException {
     RosterSet request = replica.config.getRosters().getState().getVersions();
+    List<Member> signers =
+        replica.getRoster().getReplicas(Roster.NATIONAL_GROUP).stream()
+            .filter(each -> !each.id().equals(replica.config.getSelf().id()))
+            .toList();
     return Futures.awaitSuccesses(
         signers,
         (signers.size() + 1) / 2,
-        channel ->
-            RostersGrpc.newBlockingStub(channel)
+        signer -> RostersGrpc.newBlockingStub(replica.getPeerChannel(signer))
                 .withDeadlineAfter(TIMEOUT)
                 .exchangeRosters(request));
   }
 
-  @Override
-  public void close() {
-    signers.forEach(ManagedChannel::shutdownNow);
-  }
+  
 }

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.health;
 
+import java.util.TreeSet;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
@@ -135,6 +136,7 @@ public final class StatusHandlers {
     return status
         .setDiskFailed(health.hasFailed(LeaderStep.DISK))
         .setIsolated(replica.group.isIsolated())
+        .addAllVoterIds(new TreeSet<>(replica.group.getVoters().ids()))
         .setReady(
             status.getReady()
                 && !status.getDiskFailed()

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.signing;
 
+import org.nareva.config.Member;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import java.io.IOException;
@@ -51,7 +52,6 @@ public final class SignatureCollector implements AutoCloseable {
 
   private final LocalReplica replica;
   private final VersionSigner signer;
-  private final Map<String, ManagedChannel> peerChannels;
   private final Map<ByteString, SignatureSet> setsByRecord = new ConcurrentHashMap<>();
   private final Map<ByteString, SignatureSet> endorsementsByRecord = new ConcurrentHashMap<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -59,7 +59,6 @@ public final class SignatureCollector implements AutoCloseable {
   public SignatureCollector(LocalReplica replica, VersionSigner signer) {
     this.replica = replica;
     this.signer = signer;
-    peerChannels = replica.openPeerChannels();
     threads.execute(this::runPrefetchLoop);
   }
 
@@ -131,7 +130,6 @@ public final class SignatureCollector implements AutoCloseable {
   @Override
   public void close() {
     threads.shutdownNow();
-    peerChannels.values().forEach(ManagedChannel::shutdownNow);
   }
 
   private void startRequest(SignatureSet set, String replicaId) {
@@ -169,11 +167,11 @@ public final class SignatureCollector implements AutoCloseable {
 
   private ReplicaSignature requestSignature(SignatureRequest request, String replicaId)
       throws IOException, InterruptedException {
-    ManagedChannel channel = peerChannels.get(replicaId);
-    if (channel == null) {
+    if (replicaId.equals(replica.config.getSelf().id())) {
       return signer.signRecord(request);
     }
-    return AggregatorGrpc.newBlockingStub(channel)
+    Member peer = replica.getRoster().findMember(replicaId).orElseThrow();
+    return AggregatorGrpc.newBlockingStub(replica.getPeerChannel(peer))
         .withDeadlineAfter(REQUEST_TIMEOUT)
         .signVersion(request)
         .toBuilder()

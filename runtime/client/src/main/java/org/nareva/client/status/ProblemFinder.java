@@ -231,12 +231,25 @@ final class ProblemFinder {
         "Restart no other replica of its group. Its log names what it waits for.");
     addProblem(
         WARNING,
+        Stream.concat(Stream.of(Roster.NATIONAL_GROUP), roster.getRegionIds().stream())
+            .filter(this::isChangingVoters),
+        "The voters are not yet the roster's replicas in",
+        "group",
+        "Start every replica that the roster lists, and restart none. The leader's log has the cause.");
+    addProblem(
+        WARNING,
         roster.getMembers().stream()
             .filter(node -> node.isRevoked() && node.role() != Role.OPERATOR)
             .map(Member::id),
         "The roster revokes the keys of",
         "node",
         "Enrol each again, or remove it from the roster.");
+  }
+
+  private boolean isChangingVoters(String groupId) {
+    List<String> voterIds = replies.getNewest(groupId).getVoterIdsList();
+    return !voterIds.isEmpty()
+        && !voterIds.equals(roster.getReplicas(groupId).stream().map(Member::id).sorted().toList());
   }
 
   private void checkSites(List<String> downRegionIds) {

@@ -1,5 +1,7 @@
 package org.nareva.replication.consensus;
 
+import org.nareva.replication.peers.PeerNetwork;
+import org.nareva.replication.Voters;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -32,7 +34,7 @@ final class FailoverMonitor {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(600);
 
   private final GroupConfig config;
-  private final List<PeerClient> peers;
+  private final PeerNetwork network;
   private final RaftNode node;
   private final RaftReceiver receiver;
   private final PayloadHooks payloads;
@@ -68,13 +70,13 @@ final class FailoverMonitor {
 
   FailoverMonitor(
       GroupConfig config,
-      List<PeerClient> peers,
+      PeerNetwork network,
       RaftNode node,
       RaftReceiver receiver,
       PayloadHooks payloads,
       Runnable stepTrigger) {
     this.config = config;
-    this.peers = peers;
+    this.network = network;
     this.node = node;
     this.receiver = receiver;
     this.payloads = payloads;
@@ -131,7 +133,8 @@ final class FailoverMonitor {
       current = new Poll(deadlineNanos);
       poll = current;
     }
-    collectReplies(current);
+    List<PeerClient> peers = network.getPeers();
+    collectReplies(current, peers);
     FailoverStatus self = getStatus();
     current.statuses.put(config.selfId(), self);
     Set<String> leaderlessIds = FailoverStatus.findLeaderlessIds(current.statuses);
@@ -143,8 +146,12 @@ final class FailoverMonitor {
         node.isReady()
             || current.statuses.values().stream()
                 .noneMatch(status -> status.role() == FailoverStatus.Role.STARTING);
+    Voters voters = node.getVoters();
+    Map<String, FailoverStatus> counted = new HashMap<>(current.statuses);
+    counted.entrySet().removeIf(each -> !voters.ids().contains(each.getKey()) && each.getValue().role() != FailoverStatus.Role.LEADER);
     if (isRankingFinal
-        && FailoverStatus.isSuccessor(config.selfId(), current.statuses, config.getMajority())) {
+        && counted.containsKey(config.selfId())
+        && FailoverStatus.isSuccessor(config.selfId(), counted, voters.getMajority())) {
       startElection(self.position());
     }
     if (now - current.nextCallNanos >= 0) {
@@ -165,7 +172,7 @@ final class FailoverMonitor {
     return call;
   }
 
-  private void collectReplies(Poll current) {
+  private void collectReplies(Poll current, List<PeerClient> peers) {
     Optional<String> leaderId = node.findLeaderId();
     // A leader polls only without a quorum, and Ratis may leave it in that role for good.
     if (leaderId.orElse(config.selfId()).equals(config.selfId())) {

@@ -1,5 +1,11 @@
 package org.nareva.replication.consensus;
 
+import java.util.Arrays;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.nareva.replication.peers.PeerNetwork;
+import org.nareva.replication.Voters;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -36,19 +42,41 @@ final class FenceProber {
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final GroupConfig config;
-  private final List<PeerClient> peers;
+  private final PeerNetwork network;
+  private final Supplier<Voters> voters;
   private final long startId = new SecureRandom().nextLong();
-  private final byte[] request;
   private volatile Fence fence = Fence.CLOSED;
   private volatile @Nullable String refusal;
   private FenceProbe probe;
+  private byte[] probeRequest;
   private long lastWarningNanos = System.nanoTime();
 
-  FenceProber(GroupConfig config, List<PeerClient> peers) {
-    request = config.groupId().getBytes(StandardCharsets.UTF_8);
+  FenceProber(GroupConfig config, PeerNetwork network, Supplier<Voters> voters) {
     this.config = config;
-    this.peers = peers;
+    this.network = network;
+    this.voters = voters;
+    probeRequest = createRequest();
     probe = new FenceProbe(config.getOtherIds());
+  }
+
+  /**
+   * Names the listed replicas, so that a disk from before a change of them cannot take some of its
+   * peers for all. It waits for its peers' roster instead.
+   */
+  private byte[] createRequest() {
+    return (config.groupId() + " of " + new TreeSet<>(config.replicaIds().get()))
+        .getBytes(StandardCharsets.UTF_8);
+  }
+
+  /**
+   * During a change of the voters, a majority of the listed replicas may lack a commit, so only all
+   * of them count as one.
+   */
+  private HistoryCheck createCheck(Map<String, Report> reports) {
+    Set<String> listedIds = Set.copyOf(config.replicaIds().get());
+    Voters current = voters.get();
+    return new HistoryCheck(
+        reports, listedIds.equals(current.ids()) ? current.getMajority() : listedIds.size());
   }
 
   Fence getFence() {
@@ -62,8 +90,10 @@ final class FenceProber {
   /** Answers a peer's request with {@code report}, whatever this replica's own fence says. */
   byte[] answerRequest(ByteBuffer received, CheckedSupplier<Report, IOException> report)
       throws IOException {
-    if (!received.equals(ByteBuffer.wrap(request))) {
-      throw new IOException("the request is not addressed to group " + config.groupId());
+    byte[] expected = createRequest();
+    if (!received.equals(ByteBuffer.wrap(expected))) {
+      throw new IOException(
+          "the request is not addressed to group " + new String(expected, StandardCharsets.UTF_8));
     }
     return new FenceProbe.ChildAnswer(startId, report.get()).encode();
   }
@@ -76,17 +106,17 @@ final class FenceProber {
       throws IOException {
     Map<String, Report> reports = new HashMap<>(Map.of(config.selfId(), ownReport));
     for (PeerClient peer : answeringPeers) {
-      reports.put(peer.getId(), Futures.await(startPositionCall(peer), CALL_TIMEOUT).report());
+      reports.put(peer.getId(), Futures.await(startPositionCall(peer, createRequest()), CALL_TIMEOUT).report());
     }
-    var check = new HistoryCheck(reports, config.getMajority());
-    if (reports.size() >= config.getMajority()
+    var check = createCheck(reports);
+    if (voters.get().isMajorityWith(answeringPeers.stream())
         && check.hasCopy(watermark)
         && check.findRefusal(config.selfId()).isEmpty()) {
       setMark(new LogPosition(term, TermIndex.valueOf(watermark.term(), watermark.index())));
     }
   }
 
-  private CompletableFuture<FenceProbe.ChildAnswer> startPositionCall(PeerClient peer) {
+  private static CompletableFuture<FenceProbe.ChildAnswer> startPositionCall(PeerClient peer, byte[] request) {
     return peer.startCall(PeerMethod.GET_LOG_POSITION, request, CALL_TIMEOUT)
         .thenApply(FenceProbe.ChildAnswer::decode);
   }
@@ -96,7 +126,9 @@ final class FenceProber {
    * an uncommitted entry that has since been lost.
    */
   void runStep(boolean hasLeader, CheckedSupplier<Report, IOException> ownReport) {
-    if (fence.mark() != null && hasLeader) {
+    byte[] request = createRequest();
+    if ((fence.mark() != null && hasLeader) || !Arrays.equals(request, probeRequest)) {
+      probeRequest = request;
       probe = new FenceProbe(config.getOtherIds());
       return;
     }
@@ -123,7 +155,7 @@ final class FenceProber {
       logUnanswered(e);
       return;
     }
-    var check = new HistoryCheck(reports, config.getMajority());
+    var check = createCheck(reports);
     Optional<String> cause = check.findRefusal(config.selfId());
     if (cause.isEmpty()) {
       setMark(check.computeMark(config.selfId()));
@@ -135,10 +167,8 @@ final class FenceProber {
   /** Returns whether the pass is complete. */
   private boolean askUnansweredPeers() {
     Map<String, CompletableFuture<FenceProbe.ChildAnswer>> calls = new LinkedHashMap<>();
-    for (PeerClient peer : peers) {
-      if (probe.getUnansweredPeers().contains(peer.getId())) {
-        calls.put(peer.getId(), startPositionCall(peer));
-      }
+    for (String peerId : probe.getUnansweredPeers()) {
+      calls.put(peerId, startPositionCall(network.getPeer(peerId), probeRequest));
     }
     calls.forEach(
         (peerId, call) -> {
@@ -152,12 +182,12 @@ final class FenceProber {
   }
 
   private void requestStartEntry(CheckedSupplier<Report, IOException> ownReport) {
-    for (PeerClient peer : peers) {
+    for (PeerClient peer : network.getPeers()) {
       if (probe.getUnansweredPeers().contains(peer.getId())) {
         continue;
       }
       try {
-        byte[] reply = peer.call(PeerMethod.COMMIT_START_ENTRY, request, CALL_TIMEOUT);
+        byte[] reply = peer.call(PeerMethod.COMMIT_START_ENTRY, probeRequest, CALL_TIMEOUT);
         checkReports(
             Map.of(peer.getId(), FenceProbe.ChildAnswer.decode(reply).report()), ownReport);
         return;

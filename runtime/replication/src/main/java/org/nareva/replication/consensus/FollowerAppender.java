@@ -105,6 +105,10 @@ final class FollowerAppender extends LogAppenderBase {
     header = RaftSettings.createHeader(division, division.getId(), follower.getId());
   }
 
+  String getPeerId() {
+    return peer.getId();
+  }
+
   /** Returns when the last request that the follower has accepted was sent. */
   long getConfirmedNanos() {
     return confirmedNanos;
@@ -354,9 +358,17 @@ final class FollowerAppender extends LogAppenderBase {
     if (request.getLeaderTerm() != term) {
       throw new IOException("term " + term + " has ended");
     }
+    // Ratis attaches its latest voters. With an index after the snapshot's, the next append would
+    // remove them, and return the follower to voters from before the snapshot.
+    InstallSnapshotRequestProto.Builder chunk = request.toBuilder();
+    LogEntryProto.Builder voters = chunk.getLastRaftConfigurationLogEntryProtoBuilder();
+    voters.setIndex(Math.min(voters.getIndex(), chunk.getSnapshotChunk().getTermIndex().getIndex()));
+    if (!chunk.getSnapshotChunk().getDone()) {
+      chunk.clearLastRaftConfigurationLogEntryProto();
+    }
     byte[] reply =
         peer.callBulk(
-            PeerMethod.INSTALL_SNAPSHOT, () -> Unpooled.wrappedBuffer(request.toByteArray()));
+            PeerMethod.INSTALL_SNAPSHOT, () -> Unpooled.wrappedBuffer(chunk.build().toByteArray()));
     InstallSnapshotResult result = InstallSnapshotReplyProto.parseFrom(reply).getResult();
     if (result != InstallSnapshotResult.SUCCESS
         && result != InstallSnapshotResult.ALREADY_INSTALLED) {

@@ -31,12 +31,12 @@ final class MetadataRecovery {
       if (!Files.isDirectory(group.resolve("current"))) {
         continue;
       }
-      // The members never change, and Ratis is given them at every start.
-      for (Path members :
-          LogRecovery.listFiles(group.resolve("current"), "raft-meta.{conf,bootstrap}")) {
-        if (isEmptyFile(members)) {
-          Files.delete(members);
-        }
+      // Ratis would refuse to start if the listed replicas have changed since it wrote this file.
+      Files.deleteIfExists(group.resolve("current/raft-meta.bootstrap"));
+      // The voters then come from the log's last configuration entry, or else are the listed ones.
+      Path voters = group.resolve("current/raft-meta.conf");
+      if (isEmptyFile(voters)) {
+        Files.delete(voters);
       }
       Path termAndVote = group.resolve("current/raft-meta");
       if (isEmptyFile(termAndVote)) {

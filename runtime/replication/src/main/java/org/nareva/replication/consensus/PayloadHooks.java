@@ -1,5 +1,7 @@
 package org.nareva.replication.consensus;
 
+import java.io.IOException;
+
 /** What consensus knows of the payload store. */
 public interface PayloadHooks {
   /** Returns whether this replica may vote although it is not ready yet. */
@@ -7,4 +9,7 @@ public interface PayloadHooks {
 
   /** Returns the number of payloads in use that this disk lacks. It ranks the candidates. */
   int countMissing();
+
+  /** Fetches every payload that a command uses, or that the leader is about to commit. */
+  void fetchAllPayloads() throws IOException;
 }

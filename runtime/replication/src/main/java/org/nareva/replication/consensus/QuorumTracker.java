@@ -1,5 +1,8 @@
 package org.nareva.replication.consensus;
 
+import java.io.IOException;
+import java.util.function.Supplier;
+import org.nareva.replication.Voters;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,7 +15,7 @@ final class QuorumTracker {
 
   private record TermEnd(long term, long nanos) {}
 
-  private final int requiredFollowerCount;
+  private final Supplier<Voters> voters;
   private final Runnable renewalListener;
   private final Set<FollowerAppender> appenders = ConcurrentHashMap.newKeySet();
   private volatile TermEnd termEnd = new TermEnd(-1, 0);
@@ -21,8 +24,8 @@ final class QuorumTracker {
    * {@code renewalListener} runs when a confirmation is renewed after its expiry, or a term gets an
    * end.
    */
-  QuorumTracker(int majority, Runnable renewalListener) {
-    requiredFollowerCount = majority - 1;
+  QuorumTracker(Supplier<Voters> voters, Runnable renewalListener) {
+    this.voters = voters;
     this.renewalListener = renewalListener;
   }
 
@@ -55,6 +58,16 @@ final class QuorumTracker {
   boolean hasTermEnded(long term) {
     TermEnd end = termEnd;
     return end.term == term && System.nanoTime() - end.nanos >= 0;
+  }
+
+  /** Lets Ratis make {@code peerId} a voter, for which it waits until this flag is set. */
+  void admitReplica(long term, String peerId) throws IOException {
+    appenders.stream()
+        .filter(each -> each.term == term && each.getPeerId().equals(peerId))
+        .findAny()
+        .orElseThrow(() -> new IOException("term " + term + " sends no log to " + peerId))
+        .getFollower()
+        .setAttemptedToInstallSnapshot();
   }
 
   void triggerHeartbeats() {
@@ -93,11 +106,13 @@ final class QuorumTracker {
 
   /** Returns the highest value that enough followers for a majority reach, or else 0. */
   private long getMajorityValue(long term, ToLongFunction<FollowerAppender> getValue) {
+    Voters current = voters.get();
+    int requiredFollowerCount = current.getRequiredPeerCount();
     if (requiredFollowerCount == 0) {
       return Long.MAX_VALUE;
     }
     long[] values =
-        appenders.stream().filter(each -> each.term == term).mapToLong(getValue).sorted().toArray();
+        appenders.stream().filter(each -> each.term == term && current.ids().contains(each.getPeerId())).mapToLong(getValue).sorted().toArray();
     return values.length < requiredFollowerCount
         ? 0
         : values[values.length - requiredFollowerCount];

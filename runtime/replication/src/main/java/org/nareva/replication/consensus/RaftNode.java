@@ -1,5 +1,6 @@
 package org.nareva.replication.consensus;
 
+import org.nareva.replication.Voters;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -62,6 +63,7 @@ public final class RaftNode implements AutoCloseable {
   private final StateAdapter state;
   private final RaftServer server;
   private final RaftServer.Division division;
+  private final MembershipChanger membership;
   private final RaftClientCalls calls;
   private final RaftReceiver receiver;
   private final FailoverMonitor failover;
@@ -92,8 +94,8 @@ public final class RaftNode implements AutoCloseable {
     DurableFiles.createDirectories(directory);
     staleMarker = new StaleMarker(config.dataDirectory());
     MetadataRecovery.repairEmptyFiles(directory, config.selfId());
-    prober = new FenceProber(config, network.getPeers());
-    quorum = new QuorumTracker(config.getMajority(), changeSignals::release);
+    prober = new FenceProber(config, network, this::getVoters);
+    quorum = new QuorumTracker(this::getVoters, changeSignals::release);
     transport =
         new RatisTransport(
             config, network, application, this::allowsCandidacy, quorum, electionGate);
@@ -116,19 +118,21 @@ public final class RaftNode implements AutoCloseable {
             .setParameters(transport.createParameters())
             .build();
     division = server.getDivision(group.getGroupId());
+    membership = new MembershipChanger(config, network, this, division, quorum, payloads);
     calls = new RaftClientCalls(division, state, quorum, network);
     receiver =
         new RaftReceiver(
             electionGate, division, state, prober::getFence, this::allowsVote, fatalErrorHandler);
     failover =
         new FailoverMonitor(
-            config, network.getPeers(), this, receiver, payloads, changeSignals::release);
+            config, network, this, receiver, payloads, changeSignals::release);
     watermarks = new WatermarkKeeper(config.selfId(), this);
   }
 
   /** Starts the server, and returns the handlers of the peers' calls to it, in a mutable map. */
   public Map<PeerMethod, PeerNetwork.Handler> start() throws IOException {
     server.start();
+    RatisRoles.startAsFollower(division);
     // Without peers there is no fence, so Ratis could purge the log during the read.
     if (!network.getPeers().isEmpty()) {
       state.addRetainedEntries(division.getRaftLog());
@@ -161,6 +165,7 @@ public final class RaftNode implements AutoCloseable {
     startThread("fence", this::runFence);
     startThread("monitor", this::runMonitor);
     startThread("watermark", watermarks::run);
+    startThread("membership", membership::run);
     return handlers;
   }
 
@@ -221,6 +226,9 @@ public final class RaftNode implements AutoCloseable {
   private void runMonitor() throws IOException, InterruptedException {
     while (!closed) {
       checkRatisHealth();
+      if (!membership.isMember()) {
+        RatisRoles.postponeElection(division);
+      }
       DivisionInfo info = division.getInfo();
       long term = getTerm();
       long quorumNanos = info.isLeader() ? quorum.getRemainingNanos(term) : 0;
@@ -286,6 +294,7 @@ public final class RaftNode implements AutoCloseable {
     }
     // After a term without an entry, Ratis's own timer and pre-vote are left to decide.
     return division.getInfo().isFollower()
+ && membership.isMember()
             && (position.lastEntry().getTerm() == position.term()
                 || position.term() == Watermarks.getEpochStart(position.term()))
             && position.term() >= fence.getTerm()
@@ -301,7 +310,7 @@ public final class RaftNode implements AutoCloseable {
   /** Returns whether this replica is still starting, in a majority that has no leader. */
   boolean needsEpoch() {
     return !hasAppliedMark()
-        && failover.getLeaderlessPeers().size() + 1 >= config.getMajority()
+        && getVoters().isMajorityWith(failover.getLeaderlessPeers().stream())
         && failover.getLeaderlessPeers().size() < network.getPeers().size();
   }
 
@@ -320,6 +329,14 @@ public final class RaftNode implements AutoCloseable {
                   changeSignals.release();
                   return term;
                 }));
+  }
+
+  public MembershipChanger getMembership() {
+    return membership;
+  }
+
+  public Voters getVoters() {
+    return membership.getVoters();
   }
 
   public Watermarks getWatermarks() {

@@ -1,5 +1,6 @@
 package org.nareva.replication.consensus;
 
+import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -162,9 +163,28 @@ final class RaftReceiver {
             .toByteArray();
       }
       CheckedSupplier<RequestVoteReplyProto, IOException> call =
-          () -> callRatis(() -> server.requestVote(request));
+          () -> callRatis(() -> decideVote(request));
       return (request.getPreVote() ? call.get() : electionGate.runCall(call)).toByteArray();
     }
+  }
+
+  /** Ratis rejects a candidate that is not in this log's voters, which a longer log may have added. */
+  private RequestVoteReplyProto decideVote(RequestVoteRequestProto request) throws IOException {
+    var candidateId = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
+    if (division.getRaftConf().getCurrentPeers().stream().anyMatch(peer -> peer.getId().equals(candidateId))) {
+      return server.requestVote(request);
+    }
+    // The same log has the same voters.
+    BooleanSupplier isLogAhead =
+        () -> TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(getLogPosition().lastEntry()) > 0;
+    boolean isGranted =
+        isLogAhead.getAsBoolean()
+            && (request.getPreVote()
+                || RatisRoles.voteInNewTerm(division, request.getCandidateTerm(), candidateId, isLogAhead));
+    return RequestVoteReplyProto.newBuilder()
+        .setServerReply(createRefusal(request.getServerRequest()).toBuilder().setSuccess(isGranted))
+        .setTerm(getTerm())
+        .build();
   }
 
   AppendEntriesReplyProto handleAppend(AppendEntriesRequestProto request) throws IOException {

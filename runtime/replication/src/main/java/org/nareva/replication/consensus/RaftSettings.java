@@ -1,5 +1,6 @@
 package org.nareva.replication.consensus;
 
+import java.util.Collection;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,6 +44,8 @@ public final class RaftSettings {
     Rpc.setFirstElectionTimeoutMin(properties, toTimeDuration(300));
     Rpc.setFirstElectionTimeoutMax(properties, toTimeDuration(700));
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toTimeDuration(2000));
+    // A step that adds a replica is abandoned once that replica has been silent for so long.
+    RaftServerConfigKeys.setStagingTimeout(properties, toTimeDuration(6000));
     // By default, a process that was paused for a minute closes its Raft server.
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
     // Also the interval of Ratis's pause monitor, up to this limit.
@@ -71,12 +74,16 @@ public final class RaftSettings {
     return properties;
   }
 
-  /** Returns the group with ids alone: each replica has its own addresses for its peers. */
+  /** Returns the voters of an empty log, with ids alone: each replica has its own addresses for its peers. */
   static RaftGroup createGroup(GroupConfig config) {
     UUID uuid = UUID.nameUUIDFromBytes(config.groupId().getBytes(StandardCharsets.UTF_8));
     return RaftGroup.valueOf(
         RaftGroupId.valueOf(uuid),
-        config.peerIds().stream().map(id -> RaftPeer.newBuilder().setId(id).build()).toList());
+        createPeers(config.replicaIds().get()));
+  }
+
+  static List<RaftPeer> createPeers(Collection<String> ids) {
+    return ids.stream().map(id -> RaftPeer.newBuilder().setId(id).build()).toList();
   }
 
   static Duration getHeartbeatInterval(boolean isIdle) {

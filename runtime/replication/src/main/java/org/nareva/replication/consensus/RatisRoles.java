@@ -1,12 +1,24 @@
 package org.nareva.replication.consensus;
 
+import org.apache.ratis.protocol.RaftPeerId;
+import java.util.function.BooleanSupplier;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.RaftClientReply;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.Set;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import org.apache.ratis.server.RaftServer.Division;
 
 /**
- * Two changes of role that Ratis 3.3.1 keeps private. Its public calls raise a term only by one,
- * and force an election only if the last entry is of the current term.
+ * Operations that Ratis 3.3.1 keeps private. Its public calls raise a term only by one, force an
+ * election only if the last entry is of the current term, and change the voters in any term.
  */
 final class RatisRoles {
   private RatisRoles() {}
@@ -34,14 +46,69 @@ final class RatisRoles {
     }
   }
 
-  private static void invoke(Division division, String name, Class<?>[] types, Object... arguments)
+  /** Starts a change to the voters {@code ids}, in {@code term} or not at all. */
+  @SuppressWarnings("unchecked")
+  static Future<RaftClientReply> startConfigurationChange(Division division, long term, Set<String> ids) throws IOException {
+    var request =
+        new SetConfigurationRequest(
+            ClientId.randomId(),
+            division.getId(),
+            division.getMemberId().getGroupId(),
+            CallId.getAndIncrement(),
+            RaftSettings.createPeers(ids));
+    synchronized (division) {
+      if (division.getInfo().getCurrentTerm() != term) {
+        throw new IOException("term " + term + " has ended");
+      }
+      Class<?>[] types = {SetConfigurationRequest.class};
+      return (Future<RaftClientReply>) invoke(division, "setConfigurationAsync", types, request);
+    }
+  }
+
+  /** Enters {@code term} with a vote for {@code candidateId}, if {@code isLogCurrent} then holds. */
+  static boolean voteInNewTerm(Division division, long term, RaftPeerId candidateId, BooleanSupplier isLogCurrent)
+      throws IOException {
+    synchronized (division) {
+      if (!raiseTerm(division, term) || !isLogCurrent.getAsBoolean()) {
+        return false;
+      }
+      Object state = invoke(division, "getState", new Class<?>[0]);
+      invoke(state, "grantVote", new Class<?>[] {RaftPeerId.class}, candidateId);
+      invoke(state, "persistMetadata", new Class<?>[0]);
+      return true;
+    }
+  }
+
+  /** Ratis refuses to vote after a start outside its configuration, although a peer may need it. */
+  static void startAsFollower(Division division) throws IOException {
+    if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
+      invoke(division, "startAsPeer", new Class<?>[] {RaftPeerRole.class}, RaftPeerRole.FOLLOWER);
+    }
+  }
+
+  /** Restarts the election timer. Ratis shuts down a candidate outside its configuration. */
+  static void postponeElection(Division division) throws IOException {
+    try {
+      Class<?> type = Class.forName("org.apache.ratis.server.impl.FollowerState$UpdateType");
+      Object vote =
+          Stream.of(type.getEnumConstants())
+              .filter(constant -> constant.toString().equals("REQUEST_VOTE"))
+              .findAny()
+              .orElseThrow();
+      invoke(division, "updateLastRpcTime", new Class<?>[] {type}, vote);
+    } catch (ClassNotFoundException e) {
+      throw new IOException(e);
+    }
+  }
+
+  private static Object invoke(Object target, String name, Class<?>[] types, Object... arguments)
       throws IOException {
     try {
-      Method method = division.getClass().getDeclaredMethod(name, types);
+      Method method = target.getClass().getDeclaredMethod(name, types);
       method.setAccessible(true);
-      method.invoke(division, arguments);
+      return method.invoke(target, arguments);
     } catch (ReflectiveOperationException e) {
-      throw new IOException(name + " failed", e);
+      throw new IOException(name + " failed: " + Objects.requireNonNullElse(e.getCause(), e), e);
     }
   }
 }

@@ -94,18 +94,15 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
       electionGate.close();
     }
     // Ratis ignores a voter that shows an empty log. The fence has already judged that voter.
-    return vote.toBuilder().clearLastEntry().build();
+    // Only the roster removes a replica, so no voter shuts a candidate down.
+    return vote.toBuilder().clearLastEntry().clearShouldShutdown().build();
   }
 
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-    try {
-      PeerClient peer = network.getPeer(follower.getId().toString());
-      return new FollowerAppender(division, leader, follower, peer, quorum, application);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    PeerClient peer = network.getPeer(follower.getId().toString());
+    return new FollowerAppender(division, leader, follower, peer, quorum, application);
   }
 
   @Override
@@ -126,7 +123,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
             .call(PeerMethod.START_ELECTION, request.toByteArray(), VOTE_TIMEOUT));
   }
 
-  private PeerClient getRecipient(RaftRpcRequestProto header) throws IOException {
+  private PeerClient getRecipient(RaftRpcRequestProto header) {
     return network.getPeer(header.getReplyId().toStringUtf8());
   }
 

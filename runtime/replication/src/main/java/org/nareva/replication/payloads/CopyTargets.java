@@ -2,11 +2,15 @@ package org.nareva.replication.payloads;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.nareva.replication.GroupConfig;
+import org.nareva.replication.Voters;
 import org.nareva.replication.peers.PeerClient;
 import org.nareva.replication.peers.PeerLatency;
+import org.nareva.replication.peers.PeerNetwork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,24 +21,36 @@ import org.slf4j.LoggerFactory;
 final class CopyTargets {
   private static final Logger LOGGER = LoggerFactory.getLogger(CopyTargets.class);
 
-  private final int targetCount;
+  private final PeerNetwork network;
+  private final Supplier<Voters> holders;
+  private @Nullable Voters lastHolders;
 
-  /** The first {@link #targetCount} are the targets. */
-  private final List<PeerClient> peers;
+  /** The peers among {@link #lastHolders}. The targets are first. */
+  private List<PeerClient> peers = List.of();
 
-  CopyTargets(List<PeerClient> peers, int majority) {
-    this.peers = new ArrayList<>(peers);
-    this.peers.sort(
-        Comparator.comparing(PeerClient::getId, GroupConfig.SUCCESSOR_ORDER).reversed());
-    targetCount = majority - 1;
+  CopyTargets(PeerNetwork network, Supplier<Voters> holders) {
+    this.network = network;
+    this.holders = holders;
   }
 
-  int getCount() {
-    return targetCount;
+  /** Returns whether the copies of this replica and of {@code copyOwners} are enough now. */
+  boolean isMajorityWith(Stream<PeerClient> copyOwners) {
+    return holders.get().isMajorityWith(copyOwners);
   }
 
   /** Replaces each target that has failed or is much slower than another follower. */
   synchronized List<PeerClient> selectTargets() {
+    Voters current = holders.get();
+    if (!current.equals(lastHolders)) {
+      lastHolders = current;
+      peers =
+          new ArrayList<>(
+              current.getPeerIds().stream()
+                  .sorted(GroupConfig.SUCCESSOR_ORDER.reversed())
+                  .map(network::getPeer)
+                  .toList());
+    }
+    int targetCount = current.getRequiredPeerCount();
     for (int target = 0; target < targetCount; target++) {
       for (int other = targetCount; other < peers.size(); other++) {
         if (PeerLatency.isMuchSlower(

@@ -1,5 +1,8 @@
 package org.nareva.replication.payloads;
 
+import java.util.function.Supplier;
+import org.nareva.replication.peers.PeerNetwork;
+import org.nareva.replication.Voters;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -33,8 +36,8 @@ public final class PayloadBacklog {
   private static final int MAX_ARCHIVE_CHECKS = 64;
 
   private final BlobStore store;
-  private final List<PeerClient> peers;
-  private final int majority;
+  private final PeerNetwork network;
+  private final Supplier<Voters> voters;
   private final StateAdapter state;
   final PayloadArchive archive;
   private final Duration copyDelay;
@@ -51,15 +54,14 @@ public final class PayloadBacklog {
 
   public PayloadBacklog(
       BlobStore store,
-      List<PeerClient> peers,
-      int majority,
+      PeerNetwork network, Supplier<Voters> voters,
       StateAdapter state,
       ReplicatedState application) {
     archive = application.getArchive();
     copyDelay = application.getBackgroundCopyDelay();
     this.store = store;
-    this.peers = peers;
-    this.majority = majority;
+    this.network = network;
+    this.voters = voters;
     this.state = state;
   }
 
@@ -159,9 +161,11 @@ public final class PayloadBacklog {
     List<BlobId> ids = new ArrayList<>(payloadIds);
     Collections.shuffle(ids); // A fetch that always fails must not hold up the same others.
     if (!ids.isEmpty()) {
+      List<PeerClient> peers = network.getPeers();
       List<PeerClient> sources = PayloadFetcher.findAnsweringPeers(ids.getFirst(), peers);
       fetchAll(ids, pushedIds, sources, parallelism);
-      if (sources.size() < majority - 1) {
+      // The voters of an old disk may have left the group.
+      if (sources.size() < peers.size() && !voters.get().isMajorityWith(sources.stream())) {
         throw new IOException(ids.size() + " payloads were missing, and no majority answers");
       }
     }

@@ -188,7 +188,7 @@ final class PayloadFetcher {
    * MAX_MAJORITY_LAG} bytes of an upload are on some replica of every majority, so the next peer
    * that answers can replace a slow one.
    */
-  static void fetchLongestPrefix(Blob blob, List<PeerClient> peers, int majority)
+  static void fetchLongestPrefix(Blob blob, List<PeerClient> peers, int requiredPeerCount)
       throws IOException {
     BlockingQueue<Answer> answers = requestStatuses(blob.getId(), peers);
     Queue<Answer> longestFirst =
@@ -201,7 +201,7 @@ final class PayloadFetcher {
         if (answer.status() != null) {
           longestFirst.add(answer);
         }
-        if (longestFirst.size() == majority - 1) {
+        if (longestFirst.size() == requiredPeerCount) {
           Answer source = longestFirst.remove();
           fetchPrefix(blob, source.peer(), source.getLength(), hasAlternative);
           return;

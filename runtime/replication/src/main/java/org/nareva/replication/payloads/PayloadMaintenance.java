@@ -1,5 +1,8 @@
 package org.nareva.replication.payloads;
 
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.Lock;
+import org.nareva.replication.Futures;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,6 +47,7 @@ public final class PayloadMaintenance {
   private final PushBarrier barrier;
   private final RaftNode node;
   private final BooleanSupplier keepsInitialPayloads;
+  private final Lock fetchAllLock = new ReentrantLock();
   private long nextFallbackNanos = System.nanoTime();
 
   public PayloadMaintenance(
@@ -122,6 +126,31 @@ public final class PayloadMaintenance {
       }
       node.markReady();
     }
+  }
+
+  /**
+   * Fetches every payload for which the leader may have counted a majority so far, before a change
+   * of the voters. A call during another fails, so that a leader's retries do not accumulate.
+   */
+  public void fetchAllPayloads() throws IOException {
+    Futures.runLocked(
+        fetchAllLock,
+        Duration.ZERO,
+        () -> {
+          Set<BlobId> pushedIds =
+              (node.isReady() ? barrier.awaitPushes() : Optional.<Set<BlobId>>empty())
+                  .orElseThrow(() -> new IOException(selfId + " has not caught up with the log"));
+          List<BlobId> ids = new ArrayList<>(backlog.findMissing());
+          if (!node.isLeader()) {
+            ids.addAll(pushedIds);
+          }
+          try {
+            backlog.fetchPayloads(ids, pushedIds, PayloadBacklog.MAX_PARALLEL_FETCHES);
+          } catch (InterruptedException e) {
+            throw Futures.restoreInterrupt(e);
+          }
+          return ids;
+        });
   }
 
   /** A push that starts after the barrier pins its payload after {@code startNanos}. */

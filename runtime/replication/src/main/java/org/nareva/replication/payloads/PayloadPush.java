@@ -81,8 +81,7 @@ final class PayloadPush {
   /** Returns whether a majority has the first {@code length} bytes, which need not be fsynced. */
   synchronized boolean isStored(long length) {
     return length <= 0
-        || storedLengths.values().stream().filter(each -> each >= length).count()
-            >= targets.getCount();
+        || targets.isMajorityWith(storedLengths.entrySet().stream().filter(each -> each.getValue() >= length).map(Map.Entry::getKey));
   }
 
   void awaitStored(long length) throws IOException {
@@ -91,7 +90,7 @@ final class PayloadPush {
 
   /** Waits until a majority has fsynced the payload, which must be complete here. */
   void awaitDurable() throws IOException {
-    awaitMajority(() -> durablePeers.size() >= targets.getCount() || !blob.isComplete());
+    awaitMajority(() -> targets.isMajorityWith(durablePeers.stream()) || !blob.isComplete());
     if (!blob.isComplete()) {
       throw new IOException("the local copy of " + blob.getId() + " was corrupt");
     }
@@ -116,7 +115,7 @@ final class PayloadPush {
 
   /** Returns the targets that still need the payload, each of which now has a thread. */
   private synchronized List<PeerClient> startTargets() {
-    if (userCount == 0 || durablePeers.size() >= targets.getCount() || !isLeading.getAsBoolean()) {
+    if (userCount == 0 || targets.isMajorityWith(durablePeers.stream()) || !isLeading.getAsBoolean()) {
       return List.of();
     }
     List<PeerClient> unfinished = new ArrayList<>(targets.selectTargets());

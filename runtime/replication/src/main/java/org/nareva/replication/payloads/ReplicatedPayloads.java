@@ -1,5 +1,7 @@
 package org.nareva.replication.payloads;
 
+import org.nareva.replication.peers.PeerNetwork;
+import org.nareva.replication.Voters;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -40,8 +42,8 @@ public final class ReplicatedPayloads implements Payloads {
   private record PushKey(BlobId id, long term) {}
 
   private final BlobStore store;
-  private final List<PeerClient> peers;
-  private final int majority;
+  private final PeerNetwork network;
+  private final Supplier<Voters> voters;
   private final CopyTargets targets;
   private final LongSupplier leaderTerm;
   private final Runnable slowStepListener;
@@ -50,19 +52,18 @@ public final class ReplicatedPayloads implements Payloads {
   private volatile Fallback fallback = _ -> {};
   private volatile boolean closed;
 
-  /** {@code leaderTerm} returns the term in which this replica leads, or -1. */
+  /** {@code holders} must store each payload. {@code leaderTerm} returns the term in which this replica leads, or -1. */
   public ReplicatedPayloads(
       BlobStore store,
-      List<PeerClient> peers,
-      GroupConfig config,
+      PeerNetwork network, Supplier<Voters> voters, Supplier<Voters> holders,
       LongSupplier leaderTerm,
       Runnable slowStepListener) {
     this.slowStepListener = slowStepListener;
     this.store = store;
-    this.peers = peers;
-    this.majority = config.getMajority();
+    this.network = network;
+    this.voters = voters;
     this.leaderTerm = leaderTerm;
-    targets = new CopyTargets(peers, majority);
+    targets = new CopyTargets(network, holders);
   }
 
   @Override
@@ -100,7 +101,7 @@ public final class ReplicatedPayloads implements Payloads {
         return blob.getLength();
       }
       try {
-        PayloadFetcher.fetchLongestPrefix(blob, peers, majority);
+        PayloadFetcher.fetchLongestPrefix(blob, voters.get().getPeerIds().stream().map(network::getPeer).toList(), voters.get().getRequiredPeerCount());
       } catch (IOException e) {
         LOGGER.info("resuming {} at offset {}: {}", id, blob.getLength(), e.toString());
       }
@@ -153,6 +154,7 @@ public final class ReplicatedPayloads implements Payloads {
   /** The repair path of every payload: this disk, the peers, and then the fallback. */
   private boolean ensureComplete(Blob blob) throws IOException, InterruptedException {
     long initialLength = blob.getLength();
+    List<PeerClient> peers = network.getPeers();
     try {
       if (PayloadFetcher.ensureComplete(blob, peers)) {
         return true;
@@ -160,7 +162,7 @@ public final class ReplicatedPayloads implements Payloads {
     } catch (IOException e) {
       // A silent minority must not block the fallback, unless it has just sent a part.
       List<PeerClient> answering = PayloadFetcher.findAnsweringPeers(blob.getId(), peers);
-      if (answering.size() < majority - 1 || blob.getLength() > initialLength) {
+      if (!voters.get().isMajorityWith(answering.stream()) || blob.getLength() > initialLength) {
         throw e;
       }
       if (PayloadFetcher.ensureComplete(blob, answering)) {
@@ -178,7 +180,7 @@ public final class ReplicatedPayloads implements Payloads {
 
   @Override
   public Set<String> findPossibleHolders(BlobId id) throws InterruptedException {
-    return PayloadFetcher.findPossibleHolders(id, peers);
+    return PayloadFetcher.findPossibleHolders(id, network.getPeers());
   }
 
   @Override

@@ -1,5 +1,7 @@
 package org.nareva.replication.peers;
 
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
 import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
 import io.grpc.netty.shaded.io.netty.buffer.ByteBufAllocator;
 import io.grpc.netty.shaded.io.netty.buffer.PooledByteBufAllocator;
@@ -22,7 +24,7 @@ public record Frame(long callId, byte code, ByteBuf body) {
   static final int HEADER_SIZE = Integer.BYTES + Long.BYTES + 1;
   static final int MAX_BODY_SIZE = 2 * RaftSettings.MAX_ENTRY_SIZE;
 
-  private static final int COUNTER_BITS = Long.SIZE - Byte.SIZE;
+  private static final int COUNTER_BITS = 40;
 
   // One arena of 16 MiB chunks, which hold a leader's pushes in flight. A smaller chunk would be
   // freed and zeroed again many times a second.
@@ -30,12 +32,12 @@ public record Frame(long callId, byte code, ByteBuf body) {
       new PooledByteBufAllocator(true, 1, 1, 8192, 11, 64, 16, false);
 
   /**
-   * Returns the lowest id of a call to {@code recipientId}. The top byte of an id is the
-   * recipient's index, so that a wrong dial address cannot count one replica's answer or copy as
+   * Returns the lowest id of a call to {@code recipientId}. The top 3 bytes of an id are a
+   * hash of {@code recipientId}, so that a wrong dial address cannot count one replica's answer or copy as
    * another's.
    */
-  static long computeFirstCallId(GroupConfig config, String recipientId) {
-    return (long) config.peerIds().stream().sorted().toList().indexOf(recipientId) << COUNTER_BITS;
+  static long computeFirstCallId(String recipientId) {
+    return UUID.nameUUIDFromBytes(recipientId.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits() << COUNTER_BITS;
   }
 
   boolean hasRecipientOf(long firstCallId) {

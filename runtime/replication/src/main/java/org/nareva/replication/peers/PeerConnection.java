@@ -75,7 +75,7 @@ final class PeerConnection implements FrameChannel.Endpoint {
     this.threads = threads;
     this.timer = timer;
     this.sentByteCount = sentByteCount;
-    lastCallId = Frame.computeFirstCallId(config, peerId);
+    lastCallId = Frame.computeFirstCallId(peerId);
   }
 
   long getLastReplyNanos() {

@@ -1,5 +1,7 @@
 package org.nareva.replication.peers;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ConcurrentHashMap;
 import io.grpc.netty.shaded.io.netty.handler.ssl.ClientAuth;
 import io.grpc.netty.shaded.io.netty.handler.ssl.OpenSslContext;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
@@ -42,38 +44,43 @@ public final class PeerNetwork implements AutoCloseable {
 
   private final GroupConfig config;
   private final ScheduledExecutorService timer;
-  private final Map<String, PeerClient> peers = new LinkedHashMap<>();
-  private final List<PeerConnection> controlConnections = new ArrayList<>();
+  private final Map<String, PeerClient> peers = new ConcurrentHashMap<>();
+  private final List<PeerConnection> controlConnections = new CopyOnWriteArrayList<>();
+  private final SslContext clientTls;
+  private final ThreadFactory clientThreads;
+  private volatile boolean closed;
   private final LongAdder sentByteCount = new LongAdder();
   private volatile @Nullable PeerServer server;
   private Runnable disconnectListener = () -> {};
 
   public PeerNetwork(GroupConfig config) throws IOException {
     this.config = config;
-    SslContext tls = buildTls(SslContextBuilder.forClient().keyManager(config.keyManager()));
+    clientTls = buildTls(SslContextBuilder.forClient().keyManager(config.keyManager()));
     timer = Executors.newSingleThreadScheduledExecutor(createThreadFactory("timer"));
-    ThreadFactory threads = createThreadFactory("client");
-    for (String id : config.getOtherIds()) {
-      var control = new PeerConnection(id, config, tls, threads, timer, sentByteCount);
-      List<PeerConnection> bulk =
-          Stream.generate(() -> new PeerConnection(id, config, tls, threads, timer, sentByteCount))
-              .limit(PeerClient.BULK_CONNECTION_COUNT)
-              .toList();
-      controlConnections.add(control);
-      peers.put(id, new PeerClient(id, control, bulk));
-    }
+    clientThreads = createThreadFactory("client");
   }
 
+  /** Returns the other replicas that {@link GroupConfig#replicaIds} lists now. */
   public List<PeerClient> getPeers() {
-    return List.copyOf(peers.values());
+    return config.getOtherIds().stream().map(this::getPeer).toList();
   }
 
-  public PeerClient getPeer(String id) throws IOException {
-    PeerClient peer = peers.get(id);
-    if (peer == null) {
-      throw new IOException(id + " is not a peer of " + config.selfId());
+  /** The calls to an {@code id} that has no dial address fail. */
+  public PeerClient getPeer(String id) {
+    PeerClient peer = peers.computeIfAbsent(id, this::createClient);
+    if (closed) {
+      peer.close();
     }
     return peer;
+  }
+
+  private PeerClient createClient(String id) {
+    List<PeerConnection> connections =
+        Stream.generate(() -> new PeerConnection(id, config, clientTls, clientThreads, timer, sentByteCount))
+            .limit(1 + PeerClient.BULK_CONNECTION_COUNT)
+            .toList();
+    controlConnections.add(connections.getFirst());
+    return new PeerClient(id, connections.getFirst(), connections.subList(1, connections.size()));
   }
 
   /** Returns the total size of the requests that peers have answered. */
@@ -120,6 +127,7 @@ public final class PeerNetwork implements AutoCloseable {
 
   @Override
   public void close() {
+    closed = true;
     peers.values().forEach(PeerClient::close);
     timer.shutdownNow();
     PeerServer started = server;

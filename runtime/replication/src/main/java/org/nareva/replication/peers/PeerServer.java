@@ -75,7 +75,7 @@ final class PeerServer {
       ThreadFactory handlerThreads)
       throws IOException {
     this.config = config;
-    firstCallId = Frame.computeFirstCallId(config, config.selfId());
+    firstCallId = Frame.computeFirstCallId(config.selfId());
     this.tls = tls;
     this.isPeerAddress = isPeerAddress;
     this.disconnectListener = disconnectListener;

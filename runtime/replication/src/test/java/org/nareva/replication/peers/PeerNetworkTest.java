@@ -294,7 +294,7 @@ class PeerNetworkTest {
             new GroupConfig(
                 "group",
                 id,
-                List.of("client", "server", "third"),
+                () -> List.of("client", "server", "third"),
                 serverAddress,
                 _ ->
                     InetSocketAddress.createUnresolved(
