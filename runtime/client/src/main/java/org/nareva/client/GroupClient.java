@@ -1,18 +1,13 @@
 package org.nareva.client;
 
-import static java.util.stream.Collectors.toSet;
-
 import com.google.protobuf.ByteString;
 import io.grpc.ClientInterceptor;
-import io.grpc.ClientInterceptors;
-import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +21,6 @@ import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.ReplicaCall.Target;
-import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
 import org.nareva.config.Roster;
@@ -56,9 +50,7 @@ import org.nareva.protocol.v1.Version;
 import org.nareva.protocol.v1.VersionChain;
 import org.nareva.protocol.v1.VersionReply;
 import org.nareva.protocol.v1.VersionRequest;
-import org.nareva.transport.Channels;
 import org.nareva.transport.Forwarding;
-import org.nareva.transport.MemberChannel;
 import org.nareva.transport.Refusals;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

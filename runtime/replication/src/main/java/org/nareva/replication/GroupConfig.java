@@ -1,6 +1,5 @@
 package org.nareva.replication;
 
-import java.util.function.Supplier;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
 
@@ -49,6 +49,4 @@ public record GroupConfig(
   public List<String> getOtherIds() {
     return replicaIds.get().stream().filter(id -> !id.equals(selfId)).toList();
   }
-
-  
 }

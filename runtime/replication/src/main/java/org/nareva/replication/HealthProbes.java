@@ -1,6 +1,5 @@
 package org.nareva.replication;
 
-import java.util.function.Supplier;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -21,6 +20,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.peers.PeerMethod;
 import org.nareva.replication.peers.PeerNetwork;
@@ -128,7 +128,8 @@ public final class HealthProbes {
   /** Sends {@link #COPY_SIZE} bytes to every peer, and returns whether a majority has them. */
   public boolean copyToMajority() throws InterruptedException {
     return Futures.awaitSuccesses(
-        getPeerIds().stream().map(network::getPeer).toList(), voters.get().getRequiredPeerCount(),
+        getPeerIds().stream().map(network::getPeer).toList(),
+        voters.get().getRequiredPeerCount(),
         peer ->
             peer.callBulk(PeerMethod.DISCARD_PROBE, () -> Unpooled.wrappedBuffer(COPY_CONTENT)));
   }

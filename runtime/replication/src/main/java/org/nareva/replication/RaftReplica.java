@@ -80,16 +80,27 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
     health = new HealthProbes(config, network, this::getVoters, store.work);
     payloads =
         new ReplicatedPayloads(
-            store, network, this::getVoters, this::getPayloadHolders, this::getLeaderTerm, health::reportSlowStep);
+            store,
+            network,
+            this::getVoters,
+            this::getPayloadHolders,
+            this::getLeaderTerm,
+            health::reportSlowStep);
     resources.push(payloads::close);
     node = new RaftNode(config, network, application, this, store.work, this::handleFatalError);
     resources.push(node);
     resources.push(network); // Again, so that no call reaches Ratis while it closes.
-    backlog =
-        new PayloadBacklog(
-            store, network, this::getVoters, node.getState(), application);
+    backlog = new PayloadBacklog(store, network, this::getVoters, node.getState(), application);
     barrier = new PushBarrier(config.selfId(), node, network, payloads);
-    maintenance = new PayloadMaintenance(config.selfId(), store, payloads, backlog, barrier, node, application::mayRecoverCommands);
+    maintenance =
+        new PayloadMaintenance(
+            config.selfId(),
+            store,
+            payloads,
+            backlog,
+            barrier,
+            node,
+            application::mayRecoverCommands);
   }
 
   private void startServices() throws IOException {
@@ -99,7 +110,12 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
     handlers.put(PeerMethod.GET_PAYLOAD_STATUS, payloadService::handleStatus);
     handlers.put(PeerMethod.PUSH_PAYLOAD, createPushHandler(payloadService));
     handlers.put(PeerMethod.READ_PAYLOAD, payloadService::handleRead);
-    handlers.put(PeerMethod.FETCH_ALL_PAYLOADS, _ -> { fetchAllPayloads(); return new byte[0]; });
+    handlers.put(
+        PeerMethod.FETCH_ALL_PAYLOADS,
+        _ -> {
+          fetchAllPayloads();
+          return new byte[0];
+        });
     health.addHandlers(handlers);
     network.startServer(handlers);
     startThread("repair", maintenance::runRepair);

@@ -49,8 +49,9 @@ public interface ReplicaGroup extends AutoCloseable {
   boolean isIsolated();
 
   /**
-   * Returns whether this replica is ready, a voter and a whole copy. It becomes ready without payloads that
-   * no reachable peer has. New payloads that are still on their way here do not count.
+   * Returns whether this replica is ready, a voter and a whole copy. It becomes ready without
+   * payloads that no reachable peer has. New payloads that are still on their way here do not
+   * count.
    */
   boolean hasAllPayloads();
 

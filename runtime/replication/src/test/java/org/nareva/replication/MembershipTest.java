@@ -103,7 +103,9 @@ class MembershipTest {
     }
   }
 
-  /** Together they are a majority of the old voters, and the third old replica has missed commits. */
+  /**
+   * Together they are a majority of the old voters, and the third old replica has missed commits.
+   */
   @Test
   void twoDisksFromBeforeTheGrowthElectNoLeader() throws Exception {
     try (var cluster = TestCluster.start(directory, 3)) {

@@ -1,8 +1,5 @@
 package org.nareva.replication;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.ratis.util.function.CheckedConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nareva.replication.TestCluster.waitUntil;
 
@@ -16,8 +13,11 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import org.apache.ratis.util.function.CheckedConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.replication.TestCluster.Node;
 import org.nareva.storage.BlobId;
 
@@ -44,7 +44,9 @@ class RandomFaultTest {
     runFaults(3, /* restartsMajority= */ true);
   }
 
-  /** Each fault strikes at a random time in the growth from 3 to 5 replicas, or in a later shrink. */
+  /**
+   * Each fault strikes at a random time in the growth from 3 to 5 replicas, or in a later shrink.
+   */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5})
   void changesOfTheVotersKeepEveryConfirmedCommandAndPayload(int kind) throws Exception {
@@ -99,7 +101,8 @@ class RandomFaultTest {
         });
   }
 
-  private void runUnderLoad(int size, CheckedConsumer<TestCluster, Exception> faults) throws Exception {
+  private void runUnderLoad(int size, CheckedConsumer<TestCluster, Exception> faults)
+      throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, size)) {
       for (Node node : cluster.nodes) {
         node.backUpDisk();

@@ -1,7 +1,5 @@
 package org.nareva.replication;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,7 +12,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -113,7 +113,8 @@ class SnapshotTest {
       TestCluster.waitUntil(
           () -> {
             List<String> commands = old.state.getCommands();
-            if (commands.stream().anyMatch(each -> each.startsWith("later-") || each.equals("last"))) {
+            if (commands.stream()
+                .anyMatch(each -> each.startsWith("later-") || each.equals("last"))) {
               voterCounts.add(old.group.getVoters().ids().size());
             }
             return commands.contains("last");

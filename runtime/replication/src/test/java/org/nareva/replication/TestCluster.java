@@ -1,9 +1,5 @@
 package org.nareva.replication;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Collectors;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,19 +12,21 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.nareva.replication.consensus.StaleMarker;
 import org.nareva.storage.BlobId;
@@ -196,7 +194,9 @@ public final class TestCluster implements AutoCloseable {
   void listReplicas(List<Node> listed) {
     for (Node node : listed) {
       node.listedIds = listed.stream().map(each -> each.id).toList();
-      getOthers(node).stream().filter(other -> !listed.contains(other)).forEach(other -> setCut(node, other, true));
+      getOthers(node).stream()
+          .filter(other -> !listed.contains(other))
+          .forEach(other -> setCut(node, other, true));
     }
   }
 

@@ -1,14 +1,12 @@
 package org.nareva.cli.federation;
 
-import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nareva.cli.CommandResult.runCommand;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -66,7 +64,9 @@ class GroupResizeTest {
   private static void publishRoster(Consortium consortium, Path file) throws Exception {
     CommandResult result =
         waitUntil(
-            () -> runCommand("roster", "publish", consortium.getNode("operator"), file, "--timeout=120"),
+            () ->
+                runCommand(
+                    "roster", "publish", consortium.getNode("operator"), file, "--timeout=120"),
             each -> !each.err().contains("cannot change yet"));
     assertThat(result.status()).as("%s", result).isZero();
     consortium.rosterFile = file;
@@ -139,7 +139,8 @@ class GroupResizeTest {
             .isEqualTo(federation.releases.get(number).size());
       }
       try (ModelReader reader = Readers.openReader(federation, "national-4")) {
-        assertThat(reader.getUnlinkedVersion(OptionalLong.of(1)).version()).isEqualTo(federation.getVersion(1));
+        assertThat(reader.getUnlinkedVersion(OptionalLong.of(1)).version())
+            .isEqualTo(federation.getVersion(1));
       }
       CommandResult audit =
           AuditRunner.runAudit(federation, federation.getHttpUri("national-4"), "audit-state");

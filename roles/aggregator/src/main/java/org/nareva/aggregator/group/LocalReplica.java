@@ -1,6 +1,5 @@
 package org.nareva.aggregator.group;
 
-import java.util.concurrent.ConcurrentHashMap;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import java.io.IOException;
@@ -11,12 +10,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.AggregatorOptions;
@@ -344,7 +343,11 @@ public final class LocalReplica implements AutoCloseable {
         config.getRaftListenAddress().toSocketAddress(),
         peerId ->
             config
-                .getRaftDialAddress(config.getRoster().findMember(peerId).orElseThrow(() -> new IllegalStateException("the roster omits " + peerId)))
+                .getRaftDialAddress(
+                    config
+                        .getRoster()
+                        .findMember(peerId)
+                        .orElseThrow(() -> new IllegalStateException("the roster omits " + peerId)))
                 .toSocketAddress(),
         config.getDataDirectory(),
         Tls.createKeyManager(config),

@@ -1,10 +1,7 @@
 package org.nareva.aggregator.health;
 
-import org.nareva.config.Member;
-import io.grpc.ManagedChannel;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rounds.ChildMonitor;
@@ -14,6 +11,7 @@ import org.nareva.aggregator.state.PayloadSizes;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.config.Member;
 import org.nareva.config.Roster;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.RosterSet;
@@ -119,10 +117,9 @@ final class LeaderSteps implements StepTrials.Performer {
     return Futures.awaitSuccesses(
         signers,
         (signers.size() + 1) / 2,
-        signer -> RostersGrpc.newBlockingStub(replica.getPeerChannel(signer))
+        signer ->
+            RostersGrpc.newBlockingStub(replica.getPeerChannel(signer))
                 .withDeadlineAfter(TIMEOUT)
                 .exchangeRosters(request));
   }
-
-  
 }

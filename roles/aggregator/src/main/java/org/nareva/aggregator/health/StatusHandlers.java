@@ -1,9 +1,9 @@
 package org.nareva.aggregator.health;
 
-import java.util.TreeSet;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.TreeSet;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rounds.AdoptedRegions;
 import org.nareva.aggregator.rounds.ChildMonitor;

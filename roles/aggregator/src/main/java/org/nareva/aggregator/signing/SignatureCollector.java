@@ -1,8 +1,6 @@
 package org.nareva.aggregator.signing;
 
-import org.nareva.config.Member;
 import com.google.protobuf.ByteString;
-import io.grpc.ManagedChannel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -17,6 +15,7 @@ import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.config.Member;
 import org.nareva.config.Roster;
 import org.nareva.documents.Certificates;
 import org.nareva.documents.VersionSignatures;

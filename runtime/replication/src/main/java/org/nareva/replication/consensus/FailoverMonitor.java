@@ -1,7 +1,5 @@
 package org.nareva.replication.consensus;
 
-import org.nareva.replication.peers.PeerNetwork;
-import org.nareva.replication.Voters;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -13,9 +11,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.GroupConfig;
+import org.nareva.replication.Voters;
 import org.nareva.replication.Watermarks;
 import org.nareva.replication.peers.PeerClient;
 import org.nareva.replication.peers.PeerMethod;
+import org.nareva.replication.peers.PeerNetwork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -148,7 +148,12 @@ final class FailoverMonitor {
                 .noneMatch(status -> status.role() == FailoverStatus.Role.STARTING);
     Voters voters = node.getVoters();
     Map<String, FailoverStatus> counted = new HashMap<>(current.statuses);
-    counted.entrySet().removeIf(each -> !voters.ids().contains(each.getKey()) && each.getValue().role() != FailoverStatus.Role.LEADER);
+    counted
+        .entrySet()
+        .removeIf(
+            each ->
+                !voters.ids().contains(each.getKey())
+                    && each.getValue().role() != FailoverStatus.Role.LEADER);
     if (isRankingFinal
         && counted.containsKey(config.selfId())
         && FailoverStatus.isSuccessor(config.selfId(), counted, voters.getMajority())) {

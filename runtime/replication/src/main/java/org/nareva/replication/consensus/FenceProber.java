@@ -1,32 +1,32 @@
 package org.nareva.replication.consensus;
 
-import java.util.Arrays;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Supplier;
-import org.nareva.replication.peers.PeerNetwork;
-import org.nareva.replication.Voters;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.Futures;
 import org.nareva.replication.GroupConfig;
+import org.nareva.replication.Voters;
 import org.nareva.replication.WatermarkStore.Watermark;
 import org.nareva.replication.consensus.HistoryCheck.Report;
 import org.nareva.replication.peers.PeerClient;
 import org.nareva.replication.peers.PeerMethod;
+import org.nareva.replication.peers.PeerNetwork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -106,7 +106,9 @@ final class FenceProber {
       throws IOException {
     Map<String, Report> reports = new HashMap<>(Map.of(config.selfId(), ownReport));
     for (PeerClient peer : answeringPeers) {
-      reports.put(peer.getId(), Futures.await(startPositionCall(peer, createRequest()), CALL_TIMEOUT).report());
+      reports.put(
+          peer.getId(),
+          Futures.await(startPositionCall(peer, createRequest()), CALL_TIMEOUT).report());
     }
     var check = createCheck(reports);
     if (voters.get().isMajorityWith(answeringPeers.stream())
@@ -116,7 +118,8 @@ final class FenceProber {
     }
   }
 
-  private static CompletableFuture<FenceProbe.ChildAnswer> startPositionCall(PeerClient peer, byte[] request) {
+  private static CompletableFuture<FenceProbe.ChildAnswer> startPositionCall(
+      PeerClient peer, byte[] request) {
     return peer.startCall(PeerMethod.GET_LOG_POSITION, request, CALL_TIMEOUT)
         .thenApply(FenceProbe.ChildAnswer::decode);
   }

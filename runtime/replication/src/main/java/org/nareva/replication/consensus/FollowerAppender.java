@@ -362,7 +362,8 @@ final class FollowerAppender extends LogAppenderBase {
     // remove them, and return the follower to voters from before the snapshot.
     InstallSnapshotRequestProto.Builder chunk = request.toBuilder();
     LogEntryProto.Builder voters = chunk.getLastRaftConfigurationLogEntryProtoBuilder();
-    voters.setIndex(Math.min(voters.getIndex(), chunk.getSnapshotChunk().getTermIndex().getIndex()));
+    voters.setIndex(
+        Math.min(voters.getIndex(), chunk.getSnapshotChunk().getTermIndex().getIndex()));
     if (!chunk.getSnapshotChunk().getDone()) {
       chunk.clearLastRaftConfigurationLogEntryProto();
     }

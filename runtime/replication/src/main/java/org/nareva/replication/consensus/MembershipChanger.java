@@ -1,14 +1,14 @@
 package org.nareva.replication.consensus;
 
-import java.util.TreeSet;
-import java.util.Collection;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -74,8 +74,7 @@ public final class MembershipChanger {
     if (current == null || current.source != source) {
       Set<String> after = getIds(source.getCurrentPeers());
       Set<String> before = getIds(source.getPreviousPeers());
-      Voters voters =
-          Voters.createJoint(config.selfId(), before.isEmpty() ? after : before, after);
+      Voters voters = Voters.createJoint(config.selfId(), before.isEmpty() ? after : before, after);
       current = new CachedVoters(source, voters);
       cached = current;
     }

@@ -1,13 +1,13 @@
 package org.nareva.replication.consensus;
 
 import java.io.IOException;
-import java.util.function.Supplier;
-import org.nareva.replication.Voters;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.nareva.replication.Monitors;
+import org.nareva.replication.Voters;
 
 /** Tells from the followers' replies whether a majority still follows this leader. */
 final class QuorumTracker {
@@ -112,7 +112,11 @@ final class QuorumTracker {
       return Long.MAX_VALUE;
     }
     long[] values =
-        appenders.stream().filter(each -> each.term == term && current.ids().contains(each.getPeerId())).mapToLong(getValue).sorted().toArray();
+        appenders.stream()
+            .filter(each -> each.term == term && current.ids().contains(each.getPeerId()))
+            .mapToLong(getValue)
+            .sorted()
+            .toArray();
     return values.length < requiredFollowerCount
         ? 0
         : values[values.length - requiredFollowerCount];

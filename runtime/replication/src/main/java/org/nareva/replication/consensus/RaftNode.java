@@ -1,6 +1,5 @@
 package org.nareva.replication.consensus;
 
-import org.nareva.replication.Voters;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -25,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.replication.Futures;
 import org.nareva.replication.GroupConfig;
 import org.nareva.replication.ReplicatedState;
+import org.nareva.replication.Voters;
 import org.nareva.replication.WatermarkStore.Watermark;
 import org.nareva.replication.Watermarks;
 import org.nareva.replication.WorkMonitor;
@@ -124,8 +124,7 @@ public final class RaftNode implements AutoCloseable {
         new RaftReceiver(
             electionGate, division, state, prober::getFence, this::allowsVote, fatalErrorHandler);
     failover =
-        new FailoverMonitor(
-            config, network, this, receiver, payloads, changeSignals::release);
+        new FailoverMonitor(config, network, this, receiver, payloads, changeSignals::release);
     watermarks = new WatermarkKeeper(config.selfId(), this);
   }
 
@@ -294,7 +293,7 @@ public final class RaftNode implements AutoCloseable {
     }
     // After a term without an entry, Ratis's own timer and pre-vote are left to decide.
     return division.getInfo().isFollower()
- && membership.isMember()
+            && membership.isMember()
             && (position.lastEntry().getTerm() == position.term()
                 || position.term() == Watermarks.getEpochStart(position.term()))
             && position.term() >= fence.getTerm()

@@ -1,11 +1,11 @@
 package org.nareva.replication.consensus;
 
-import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -168,19 +168,26 @@ final class RaftReceiver {
     }
   }
 
-  /** Ratis rejects a candidate that is not in this log's voters, which a longer log may have added. */
+  /**
+   * Ratis rejects a candidate that is not in this log's voters, which a longer log may have added.
+   */
   private RequestVoteReplyProto decideVote(RequestVoteRequestProto request) throws IOException {
     var candidateId = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
-    if (division.getRaftConf().getCurrentPeers().stream().anyMatch(peer -> peer.getId().equals(candidateId))) {
+    if (division.getRaftConf().getCurrentPeers().stream()
+        .anyMatch(peer -> peer.getId().equals(candidateId))) {
       return server.requestVote(request);
     }
     // The same log has the same voters.
     BooleanSupplier isLogAhead =
-        () -> TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(getLogPosition().lastEntry()) > 0;
+        () ->
+            TermIndex.valueOf(request.getCandidateLastEntry())
+                    .compareTo(getLogPosition().lastEntry())
+                > 0;
     boolean isGranted =
         isLogAhead.getAsBoolean()
             && (request.getPreVote()
-                || RatisRoles.voteInNewTerm(division, request.getCandidateTerm(), candidateId, isLogAhead));
+                || RatisRoles.voteInNewTerm(
+                    division, request.getCandidateTerm(), candidateId, isLogAhead));
     return RequestVoteReplyProto.newBuilder()
         .setServerReply(createRefusal(request.getServerRequest()).toBuilder().setSuccess(isGranted))
         .setTerm(getTerm())

@@ -1,9 +1,9 @@
 package org.nareva.replication.consensus;
 
-import java.util.Collection;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -74,12 +74,13 @@ public final class RaftSettings {
     return properties;
   }
 
-  /** Returns the voters of an empty log, with ids alone: each replica has its own addresses for its peers. */
+  /**
+   * Returns the voters of an empty log, with ids alone: each replica has its own addresses for its
+   * peers.
+   */
   static RaftGroup createGroup(GroupConfig config) {
     UUID uuid = UUID.nameUUIDFromBytes(config.groupId().getBytes(StandardCharsets.UTF_8));
-    return RaftGroup.valueOf(
-        RaftGroupId.valueOf(uuid),
-        createPeers(config.replicaIds().get()));
+    return RaftGroup.valueOf(RaftGroupId.valueOf(uuid), createPeers(config.replicaIds().get()));
   }
 
   static List<RaftPeer> createPeers(Collection<String> ids) {

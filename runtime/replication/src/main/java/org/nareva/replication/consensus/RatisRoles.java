@@ -1,20 +1,20 @@
 package org.nareva.replication.consensus;
 
-import org.apache.ratis.protocol.RaftPeerId;
-import java.util.function.BooleanSupplier;
-import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
-import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.rpc.CallId;
-import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.SetConfigurationRequest;
-import org.apache.ratis.protocol.RaftClientReply;
-import java.util.concurrent.Future;
-import java.util.stream.Stream;
-import java.util.Objects;
-import java.util.Set;
 import java.io.IOException;
 import java.lang.reflect.Method;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer.Division;
+import org.apache.ratis.util.LifeCycle;
 
 /**
  * Operations that Ratis 3.3.1 keeps private. Its public calls raise a term only by one, force an
@@ -48,7 +48,8 @@ final class RatisRoles {
 
   /** Starts a change to the voters {@code ids}, in {@code term} or not at all. */
   @SuppressWarnings("unchecked")
-  static Future<RaftClientReply> startConfigurationChange(Division division, long term, Set<String> ids) throws IOException {
+  static Future<RaftClientReply> startConfigurationChange(
+      Division division, long term, Set<String> ids) throws IOException {
     var request =
         new SetConfigurationRequest(
             ClientId.randomId(),
@@ -65,8 +66,11 @@ final class RatisRoles {
     }
   }
 
-  /** Enters {@code term} with a vote for {@code candidateId}, if {@code isLogCurrent} then holds. */
-  static boolean voteInNewTerm(Division division, long term, RaftPeerId candidateId, BooleanSupplier isLogCurrent)
+  /**
+   * Enters {@code term} with a vote for {@code candidateId}, if {@code isLogCurrent} then holds.
+   */
+  static boolean voteInNewTerm(
+      Division division, long term, RaftPeerId candidateId, BooleanSupplier isLogCurrent)
       throws IOException {
     synchronized (division) {
       if (!raiseTerm(division, term) || !isLogCurrent.getAsBoolean()) {

@@ -1,7 +1,6 @@
 package org.nareva.replication.consensus;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;

@@ -1,8 +1,5 @@
 package org.nareva.replication.payloads;
 
-import java.util.function.Supplier;
-import org.nareva.replication.peers.PeerNetwork;
-import org.nareva.replication.Voters;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -17,12 +14,15 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.nareva.replication.PayloadArchive;
 import org.nareva.replication.ReplicatedState;
+import org.nareva.replication.Voters;
 import org.nareva.replication.consensus.StateAdapter;
 import org.nareva.replication.consensus.StateAdapter.PayloadUsage;
 import org.nareva.replication.peers.PeerClient;
+import org.nareva.replication.peers.PeerNetwork;
 import org.nareva.storage.BlobId;
 
 /**
@@ -54,7 +54,8 @@ public final class PayloadBacklog {
 
   public PayloadBacklog(
       BlobStore store,
-      PeerNetwork network, Supplier<Voters> voters,
+      PeerNetwork network,
+      Supplier<Voters> voters,
       StateAdapter state,
       ReplicatedState application) {
     archive = application.getArchive();

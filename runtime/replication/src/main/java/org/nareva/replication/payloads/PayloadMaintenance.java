@@ -1,8 +1,5 @@
 package org.nareva.replication.payloads;
 
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.Lock;
-import org.nareva.replication.Futures;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,7 +7,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import org.nareva.replication.Futures;
 import org.nareva.replication.Payloads;
 import org.nareva.replication.consensus.RaftNode;
 import org.nareva.replication.consensus.StateAdapter.PayloadUsage;

@@ -81,7 +81,10 @@ final class PayloadPush {
   /** Returns whether a majority has the first {@code length} bytes, which need not be fsynced. */
   synchronized boolean isStored(long length) {
     return length <= 0
-        || targets.isMajorityWith(storedLengths.entrySet().stream().filter(each -> each.getValue() >= length).map(Map.Entry::getKey));
+        || targets.isMajorityWith(
+            storedLengths.entrySet().stream()
+                .filter(each -> each.getValue() >= length)
+                .map(Map.Entry::getKey));
   }
 
   void awaitStored(long length) throws IOException {
@@ -115,7 +118,9 @@ final class PayloadPush {
 
   /** Returns the targets that still need the payload, each of which now has a thread. */
   private synchronized List<PeerClient> startTargets() {
-    if (userCount == 0 || targets.isMajorityWith(durablePeers.stream()) || !isLeading.getAsBoolean()) {
+    if (userCount == 0
+        || targets.isMajorityWith(durablePeers.stream())
+        || !isLeading.getAsBoolean()) {
       return List.of();
     }
     List<PeerClient> unfinished = new ArrayList<>(targets.selectTargets());

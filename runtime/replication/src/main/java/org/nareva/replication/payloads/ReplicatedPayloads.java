@@ -1,7 +1,5 @@
 package org.nareva.replication.payloads;
 
-import org.nareva.replication.peers.PeerNetwork;
-import org.nareva.replication.Voters;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,10 +22,11 @@ import org.apache.ratis.util.function.CheckedRunnable;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.CorruptPayloadException;
 import org.nareva.replication.Futures;
-import org.nareva.replication.GroupConfig;
 import org.nareva.replication.PayloadWriter;
 import org.nareva.replication.Payloads;
+import org.nareva.replication.Voters;
 import org.nareva.replication.peers.PeerClient;
+import org.nareva.replication.peers.PeerNetwork;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
 import org.slf4j.Logger;
@@ -52,10 +51,15 @@ public final class ReplicatedPayloads implements Payloads {
   private volatile Fallback fallback = _ -> {};
   private volatile boolean closed;
 
-  /** {@code holders} must store each payload. {@code leaderTerm} returns the term in which this replica leads, or -1. */
+  /**
+   * {@code holders} must store each payload. {@code leaderTerm} returns the term in which this
+   * replica leads, or -1.
+   */
   public ReplicatedPayloads(
       BlobStore store,
-      PeerNetwork network, Supplier<Voters> voters, Supplier<Voters> holders,
+      PeerNetwork network,
+      Supplier<Voters> voters,
+      Supplier<Voters> holders,
       LongSupplier leaderTerm,
       Runnable slowStepListener) {
     this.slowStepListener = slowStepListener;
@@ -101,7 +105,10 @@ public final class ReplicatedPayloads implements Payloads {
         return blob.getLength();
       }
       try {
-        PayloadFetcher.fetchLongestPrefix(blob, voters.get().getPeerIds().stream().map(network::getPeer).toList(), voters.get().getRequiredPeerCount());
+        PayloadFetcher.fetchLongestPrefix(
+            blob,
+            voters.get().getPeerIds().stream().map(network::getPeer).toList(),
+            voters.get().getRequiredPeerCount());
       } catch (IOException e) {
         LOGGER.info("resuming {} at offset {}: {}", id, blob.getLength(), e.toString());
       }

@@ -1,11 +1,10 @@
 package org.nareva.replication.peers;
 
-import java.nio.charset.StandardCharsets;
-import java.util.UUID;
 import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
 import io.grpc.netty.shaded.io.netty.buffer.ByteBufAllocator;
 import io.grpc.netty.shaded.io.netty.buffer.PooledByteBufAllocator;
-import org.nareva.replication.GroupConfig;
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
 import org.nareva.replication.consensus.RaftSettings;
 
 /**
@@ -32,12 +31,14 @@ public record Frame(long callId, byte code, ByteBuf body) {
       new PooledByteBufAllocator(true, 1, 1, 8192, 11, 64, 16, false);
 
   /**
-   * Returns the lowest id of a call to {@code recipientId}. The top 3 bytes of an id are a
-   * hash of {@code recipientId}, so that a wrong dial address cannot count one replica's answer or copy as
+   * Returns the lowest id of a call to {@code recipientId}. The top 3 bytes of an id are a hash of
+   * {@code recipientId}, so that a wrong dial address cannot count one replica's answer or copy as
    * another's.
    */
   static long computeFirstCallId(String recipientId) {
-    return UUID.nameUUIDFromBytes(recipientId.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits() << COUNTER_BITS;
+    return UUID.nameUUIDFromBytes(recipientId.getBytes(StandardCharsets.UTF_8))
+            .getLeastSignificantBits()
+        << COUNTER_BITS;
   }
 
   boolean hasRecipientOf(long firstCallId) {

@@ -1,7 +1,5 @@
 package org.nareva.replication.peers;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ConcurrentHashMap;
 import io.grpc.netty.shaded.io.netty.handler.ssl.ClientAuth;
 import io.grpc.netty.shaded.io.netty.handler.ssl.OpenSslContext;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
@@ -10,10 +8,10 @@ import io.grpc.netty.shaded.io.netty.handler.ssl.SslProvider;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
@@ -76,7 +74,9 @@ public final class PeerNetwork implements AutoCloseable {
 
   private PeerClient createClient(String id) {
     List<PeerConnection> connections =
-        Stream.generate(() -> new PeerConnection(id, config, clientTls, clientThreads, timer, sentByteCount))
+        Stream.generate(
+                () ->
+                    new PeerConnection(id, config, clientTls, clientThreads, timer, sentByteCount))
             .limit(1 + PeerClient.BULK_CONNECTION_COUNT)
             .toList();
     controlConnections.add(connections.getFirst());
