@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from federation import DEADLINE_S, GRACE_S, REGIONS, SITES_PER_REGION, Federation, Node, fetch_text, wait_until
+from federation import DEADLINE_S, GRACE_S, REGIONS, Federation, Node, fetch_text, wait_until
 
 STALL_TIMEOUT_S = DEADLINE_S + GRACE_S + 5
 
