@@ -5,6 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +24,7 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -329,6 +339,55 @@ class GroupClientTest {
 
     assertThat(output.toByteString()).isEqualTo(content);
     assertThat(group.getSteps("download")).containsExactly(new Step(0, "download", 0));
+  }
+
+  /** gRPC releases a call's buffers when it closes the call. */
+  @Test
+  void closesAbandonedDownloadWhoseConnectionIsLostWithUnreadChunks() throws Exception {
+    group.blob = content.substring(0, 8 * FakeGroup.CHUNK_SIZE);
+    var closure = new CountDownLatch(1);
+    ClientInterceptor observer =
+        new ClientInterceptor() {
+          @Override
+          public <Q, R> ClientCall<Q, R> interceptCall(
+              MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+            ClientCall<Q, R> call = next.newCall(method, options);
+            return method.equals(AggregatorGrpc.getDownloadMethod())
+                ? observeClosure(call, closure)
+                : call;
+          }
+        };
+    try (var observed = new GroupClient(site, "region-0", List.of(observer))) {
+      Upstream.Sink sink =
+          _ -> {
+            // The unread chunks arrive meanwhile. Without them, the test passes trivially.
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+            group.stopReplica(0);
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+            throw new IOException("the disk is full");
+          };
+      assertThatThrownBy(() -> observed.download(blob, 0, sink)).hasMessage("the disk is full");
+
+      assertThat(closure.await(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
+    }
+  }
+
+  private static <Q, R> ClientCall<Q, R> observeClosure(
+      ClientCall<Q, R> call, CountDownLatch closure) {
+    return new SimpleForwardingClientCall<>(call) {
+      @Override
+      public void start(Listener<R> listener, Metadata headers) {
+        super.start(
+            new SimpleForwardingClientCallListener<>(listener) {
+              @Override
+              public void onClose(Status status, Metadata trailers) {
+                closure.countDown();
+                super.onClose(status, trailers);
+              }
+            },
+            headers);
+      }
+    };
   }
 
   @Test

@@ -6,7 +6,6 @@ import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,7 +35,7 @@ class NationalRenewalTest {
     federation.isMethodBlocked = "Upload"::equals;
     federation.startNodes();
     federation.resumeTraining();
-    waitUntil(() -> federation.releases.getOrDefault(1L, Map.of()).size() == 8);
+    federation.awaitPayments(1, 8);
   }
 
   @AfterEach
