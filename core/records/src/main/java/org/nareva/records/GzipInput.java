@@ -11,10 +11,10 @@ import org.apache.commons.io.input.ProxyInputStream;
  * The content of all members of a gzip file. The JDK's decoder would take an incomplete header
  * after a member for the end of the file.
  */
-final class GzipInput extends ProxyInputStream {
+public final class GzipInput extends ProxyInputStream {
   private final Path path;
 
-  GzipInput(Path path, InputStream compressed) throws IOException {
+  public GzipInput(Path path, InputStream compressed) throws IOException {
     super(openDecoder(path, compressed));
     this.path = path;
   }

@@ -14,11 +14,11 @@ public final class InvalidRecordsException extends IOException {
     this(file.toString(), detail);
   }
 
-  InvalidRecordsException(String inputName, String detail) {
+  public InvalidRecordsException(String inputName, String detail) {
     super(inputName + ": " + detail);
   }
 
-  InvalidRecordsException(String inputName, long line, String detail) {
+  public InvalidRecordsException(String inputName, long line, String detail) {
     this(inputName, "line " + line + ": " + detail);
   }
 }

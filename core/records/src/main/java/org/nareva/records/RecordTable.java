@@ -120,17 +120,22 @@ final class RecordTable implements Closeable {
       return open(table, Declaration.SNAPSHOT, schema, columns, mode);
     }
     RowSource source =
-        switch (input) {
-          case RecordsInput.Query query -> new JdbcSource(query);
-          case RecordsInput.File(Path path) ->
-              openFile(path, declaration, columns.stream().map(Column::name).toList(), mode);
-        };
+        openSource(input, declaration, columns.stream().map(Column::name).toList(), mode);
     try {
       return new RecordTable(input.getName(), source, declaration, schema, columns, mode);
     } catch (IOException | RuntimeException e) {
       source.close();
       throw e;
     }
+  }
+
+  static RowSource openSource(
+      RecordsInput input, Declaration declaration, List<String> columns, ReadMode mode)
+      throws IOException {
+    return switch (input) {
+      case RecordsInput.Query query -> new JdbcSource(query);
+      case RecordsInput.File(Path path) -> openFile(path, declaration, columns, mode);
+    };
   }
 
   private static RowSource openFile(

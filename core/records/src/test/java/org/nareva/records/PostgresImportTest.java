@@ -11,6 +11,7 @@ import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,6 +20,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.records.recipes.OmopRecipe;
+import org.nareva.records.recipes.RecipesTest;
+import org.postgresql.PGConnection;
 
 /** Starts a PostgreSQL server of its own, on the loopback interface. */
 class PostgresImportTest {
@@ -86,6 +90,43 @@ class PostgresImportTest {
     String sql = "SELECT 1 mrn, 'a' ward, ARRAY[1, 234] stay, '' dx, 1 AS label";
     assertThatThrownBy(() -> importQuery(sql, PASSWORD))
         .hasMessageContaining("column \"stay\": it holds lists");
+  }
+
+  @Test
+  void derivesStaysFromOmopTables() throws Exception {
+    List<String> tables =
+        List.of(
+            "person (person_id bigint, gender_concept_id int, year_of_birth int)",
+            "death (person_id bigint, death_date date)",
+            """
+            visit_occurrence (visit_occurrence_id bigint, person_id bigint, visit_concept_id int,
+              visit_start_date date, visit_end_date date, visit_source_value text,
+              admitted_from_source_value text, discharged_to_concept_id int)""",
+            "condition_occurrence (person_id bigint, visit_occurrence_id bigint, condition_source_value text)",
+            "procedure_occurrence (person_id bigint, visit_occurrence_id bigint, procedure_source_value text)");
+    String cdmUrl = url + "?currentSchema=cdm";
+    try (var connection = DriverManager.getConnection(cdmUrl, "site", PASSWORD);
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE SCHEMA cdm");
+      for (String table : tables) {
+        statement.execute("CREATE TABLE " + table);
+        String name = table.substring(0, table.indexOf(' '));
+        try (var rows =
+            Files.newBufferedReader(RecipesTest.EXAMPLES.resolve("omop/" + name + ".csv"))) {
+          connection
+              .unwrap(PGConnection.class)
+              .getCopyAPI()
+              .copyIn("COPY " + name + " FROM STDIN CSV HEADER", rows);
+        }
+      }
+    }
+    var recipe =
+        new OmopRecipe(
+            cdmUrl,
+            table -> new RecordsInput.Query(cdmUrl, "SELECT * FROM " + table, "site", PASSWORD),
+            List.of("ELECTIVE"));
+    assertThat(RecipesTest.deriveRows(recipe, new ArrayList<>()))
+        .isEqualTo(RecipesTest.EXPECTED_ROWS);
   }
 
   @Test

@@ -17,6 +17,7 @@ import org.nareva.records.TableImport;
 import org.nareva.site.records.SnapshotStore;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -46,14 +47,7 @@ final class ImportCommand implements Callable<Integer> {
   @Option(names = "--query", paramLabel = "SQL", description = "The query for a JDBC URL.")
   @Nullable String query;
 
-  @Option(names = "--user", paramLabel = "NAME", description = "The database user.")
-  @Nullable String user;
-
-  @Option(
-      names = "--password-file",
-      paramLabel = "FILE",
-      description = "A file whose first line is the database password.")
-  @Nullable Path passwordFile;
+  @Mixin DatabaseOptions database;
 
   @Override
   public Integer call() throws IOException {
@@ -91,7 +85,7 @@ final class ImportCommand implements Callable<Integer> {
 
   private RecordsInput createInput(Path configuredSource) throws IOException {
     if (source == null || !source.startsWith("jdbc:")) {
-      if (query != null || user != null || passwordFile != null) {
+      if (query != null || database.isGiven()) {
         throw new IllegalArgumentException(
             "--query, --user and --password-file need a JDBC URL as SOURCE");
       }
@@ -100,9 +94,7 @@ final class ImportCommand implements Callable<Integer> {
     if (query == null) {
       throw new IllegalArgumentException("a JDBC URL needs --query");
     }
-    String password =
-        passwordFile == null ? null : Files.readString(passwordFile).lines().findFirst().orElse("");
-    return new RecordsInput.Query(source, query, user, password);
+    return database.createQuery(source, query);
   }
 
   /** Only its owner can read a snapshot. */
