@@ -16,7 +16,8 @@ public final class TextTable implements Closeable {
   public record Row(long line, List<String> cells) {}
 
   private static final Declaration PADDED =
-      new Declaration(null, null, null, false, /* trailingSeparators= */ true, 0, null, null, Map.of());
+      new Declaration(
+          null, null, null, false, /* trailingSeparators= */ true, 0, null, null, Map.of());
 
   private final String name;
   private final RowSource source;

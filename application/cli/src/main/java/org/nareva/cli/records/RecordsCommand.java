@@ -4,6 +4,7 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "records",
-    description = "Import a site's records from a file or a database, or derive them from OMOP or FHIR.",
+    description =
+        "Import a site's records from a file or a database, or derive them from OMOP or FHIR.",
     subcommands = {ImportCommand.class, DeriveCommand.class})
 public final class RecordsCommand {}

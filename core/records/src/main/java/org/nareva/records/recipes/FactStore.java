@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.records.InvalidRecordsException;
 
 /**
- * Joins an export's facts by patient, in an unlinked SQLite file, so that the heap holds one patient
- * at a time. Facts may come in any order, and more than once. Not thread-safe.
+ * Joins an export's facts by patient, in an unlinked SQLite file, so that the heap holds one
+ * patient at a time. Facts may come in any order, and more than once. Not thread-safe.
  */
 final class FactStore implements Closeable {
   enum CodeKind {
@@ -133,7 +133,8 @@ final class FactStore implements Closeable {
   void addCode(String visit, CodeKind kind, String code, @Nullable String resource)
       throws IOException {
     if (!code.isEmpty()) {
-      insertRow("code", visit, kind.name(), CODE_SEPARATORS.matcher(code).replaceAll("_"), resource);
+      insertRow(
+          "code", visit, kind.name(), CODE_SEPARATORS.matcher(code).replaceAll("_"), resource);
     }
   }
 
@@ -160,7 +161,9 @@ final class FactStore implements Closeable {
       executeBatches();
       resolveAliases();
       executeScript(INDICES);
-      long unknownCount = countPatients("visit WHERE patient NOT IN (SELECT patient FROM person) AND patient NOT IN invalid");
+      long unknownCount =
+          countPatients(
+              "visit WHERE patient NOT IN (SELECT patient FROM person) AND patient NOT IN invalid");
       if (unknownCount > 0) {
         throw new InvalidRecordsException(
             name,

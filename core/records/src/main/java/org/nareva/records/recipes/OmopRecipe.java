@@ -190,7 +190,10 @@ public final class OmopRecipe extends Recipe {
           files
               .filter(
                   file ->
-                      file.getFileName().toString().toLowerCase(Locale.ROOT).startsWith(table + "."))
+                      file.getFileName()
+                          .toString()
+                          .toLowerCase(Locale.ROOT)
+                          .startsWith(table + "."))
               .toList();
       if (matches.size() != 1) {
         throw new InvalidRecordsException(
