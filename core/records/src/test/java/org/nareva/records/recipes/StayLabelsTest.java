@@ -78,7 +78,7 @@ class StayLabelsTest {
                 startDay,
                 startDay + random.nextInt(3),
                 random.nextBoolean(),
-                Discharge.values()[random.nextInt(4)],
+                List.of(Discharge.values()).get(random.nextInt(4)),
                 List.of(),
                 List.of()));
       }
