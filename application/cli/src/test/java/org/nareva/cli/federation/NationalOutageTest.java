@@ -7,7 +7,6 @@ import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.cli.JvmCommand;
@@ -86,7 +85,7 @@ class NationalOutageTest {
     federation.getLatestVersion();
     waitUntil(() -> federation.getAggregator(REGIONAL_ID).getStatus().getConnectedChildren() == 8);
     federation.resumeTraining();
-    waitUntil(() -> federation.releases.getOrDefault(1L, Map.of()).size() == 8);
+    federation.awaitPayments(1, 8);
   }
 
   private static void sendSignal(Process process, String name) throws Exception {
