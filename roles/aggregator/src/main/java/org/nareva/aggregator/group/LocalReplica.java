@@ -10,12 +10,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.AggregatorOptions;
@@ -92,6 +92,7 @@ public final class LocalReplica implements AutoCloseable {
       new RecoveryGrace(System.nanoTime() - Duration.ofDays(3650).toNanos());
 
   private final CommandBatcher batcher;
+  private final Map<String, ManagedChannel> peerChannels = new ConcurrentHashMap<>();
 
   /** Empty in {@link #home}. */
   private final String adoptedRegionId;
@@ -166,12 +167,9 @@ public final class LocalReplica implements AutoCloseable {
         timed.phaseStartedAtNanos());
   }
 
-  /** Returns a new channel to each other replica of this group, by id. The caller closes them. */
-  public Map<String, ManagedChannel> openPeerChannels() {
-    Member self = config.getSelf();
-    return getRoster().getReplicas(self.group()).stream()
-        .filter(peer -> !peer.id().equals(self.id()))
-        .collect(Collectors.toMap(Member::id, peer -> Channels.open(config, peer)));
+  /** Returns the channel to another replica of this group, which closes with this replica. */
+  public ManagedChannel getPeerChannel(Member peer) {
+    return home.peerChannels.computeIfAbsent(peer.id(), _ -> Channels.open(config, peer));
   }
 
   /** Returns whether {@link #isStorageUnavailable} covers the peers' disks in this term. */
@@ -323,6 +321,7 @@ public final class LocalReplica implements AutoCloseable {
 
   @Override
   public void close() {
+    peerChannels.values().forEach(ManagedChannel::shutdownNow);
     group.close();
   }
 
@@ -340,11 +339,15 @@ public final class LocalReplica implements AutoCloseable {
     return new GroupConfig(
         self.group(),
         self.id(),
-        config.getRoster().getReplicas(self.group()).stream().map(Member::id).toList(),
+        () -> config.getRoster().getReplicas(self.group()).stream().map(Member::id).toList(),
         config.getRaftListenAddress().toSocketAddress(),
         peerId ->
             config
-                .getRaftDialAddress(config.getRoster().findMember(peerId).orElseThrow())
+                .getRaftDialAddress(
+                    config
+                        .getRoster()
+                        .findMember(peerId)
+                        .orElseThrow(() -> new IllegalStateException("the roster omits " + peerId)))
                 .toSocketAddress(),
         config.getDataDirectory(),
         Tls.createKeyManager(config),
