@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.client.Blobs;
@@ -24,6 +25,11 @@ import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
+import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.RunPlan;
+import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorFile;
+
 
 /** A supplied model's versions, from the server step to sites, readers and the auditor. */
 @SuppressWarnings("NullAway.Init")
@@ -83,8 +89,35 @@ class DeltaVersionsTest {
     }
   }
 
-  /** Version 1 is the supplied model. */
+  @Test
+  void adamIsReplayedAndAudited() throws Exception {
+    try (InProcessFederation federation =
+        startRun("0s", 4, Map.of(RunPlan.METADATA_KEY, "{\"optimizer\": \"adam\"}"))) {
+      federation.resumeTraining();
+      federation.awaitLeaderStatus(status -> status.getLatestVersion() == 5);
+      federation.stopNode(NATIONAL_ID);
+      DurableFiles.deleteRecursively(getDataDirectory(federation, NATIONAL_ID).resolve("cache"));
+      federation.startNode(NATIONAL_ID);
+      assertThat(federation.getLatestVersion().getNumber()).isEqualTo(5);
+
+      try (ModelReader reader = Readers.openReader(federation, NATIONAL_ID)) {
+        downloadWeights(reader, federation.getVersion(4));
+      }
+      assertThat(RunPlan.Progress.find(TensorFile.readInfo(directory.resolve("weights"))))
+          .contains(new RunPlan.Progress(3, 1));
+      assertThat(federation.getVersion(4).getOptimizerState().getSize())
+          .isGreaterThan(5L * InProcessFederation.DIMENSION);
+      assertAuditPasses(federation);
+    }
+  }
+
   private InProcessFederation startRun(String period, int roundCount) throws Exception {
+    return startRun(period, roundCount, Map.of());
+  }
+
+  /** Version 1 is the supplied model. */
+  private InProcessFederation startRun(String period, int roundCount, Map<String, String> metadata)
+      throws Exception {
     int dimension = InProcessFederation.DIMENSION;
     Path file =
         Files.writeString(
@@ -102,7 +135,7 @@ class DeltaVersionsTest {
     Arrays.fill(weights, 0.25f);
     Path model = directory.resolve("model.safetensors");
     try (OutputStream output = Files.newOutputStream(model)) {
-      ModelFile.write(output, weights);
+      Safetensors.writeFloats(output, new FloatTensors(ModelFile.createLayout(dimension), weights, metadata));
     }
     var federation =
         new InProcessFederation(
