@@ -59,6 +59,21 @@ final class CompilerOptions {
           "org/bouncycastle/crypto/kems/mlkem/Ntt",
           "org/bouncycastle/math/ec/rfc7748/X25519Field");
 
+  /** C2 takes up to a second to compile a caller with the libraries behind one of these. */
+  private static final List<String> SITE_LIBRARY_METHODS =
+      List.of(
+          "io/grpc/netty/shaded/io/netty/channel/AbstractChannelHandlerContext.fireChannelRead",
+          "io/grpc/netty/shaded/io/netty/channel/AbstractChannelHandlerContext.flush",
+          "java/lang/VirtualThread.unpark",
+          "java/lang/VirtualThread.parkNanos",
+          "java/security/MessageDigest.getInstance",
+          "java/util/concurrent/CompletableFuture.get",
+          "java/util/concurrent/ThreadPoolExecutor.execute",
+          "javax/crypto/Cipher.getInstance",
+          "javax/crypto/Cipher.init",
+          "sun/nio/ch/FileChannelImpl.read",
+          "sun/nio/ch/FileChannelImpl.write");
+
   /** The loops over one block. Inlined, each would be compiled again for every caller. */
   private static final List<String> SITE_LOOP_METHODS =
       List.of(
@@ -124,6 +139,7 @@ final class CompilerOptions {
     SITE_C2_CLASSES.forEach(
         pattern -> options.add(createNodeLimit(pattern, DEFAULT_C2_NODE_LIMIT)));
     GENERATED_CLASSES.forEach(pattern -> options.add(createNodeLimit(pattern, 1)));
+    SITE_LIBRARY_METHODS.forEach(method -> options.add("-XX:CompileCommand=dontinline," + method));
     SITE_LOOP_METHODS.forEach(
         method -> options.add("-XX:CompileCommand=dontinline,org/nareva/*." + method));
     return options;

@@ -27,7 +27,8 @@ public final class JvmCommand {
   public static final long NATIONAL_BASE_HEAP_SIZE = 512 * MIB;
   private static final int REGIONAL_CARRIER_COUNT = 4;
   private static final int MAX_NATIONAL_CARRIER_COUNT = 8;
-  private static final int NODES_PER_IO_THREAD = 20;
+  private static final int NODES_PER_IO_THREAD = 50;
+  private static final int SHARED_CARRIER_COUNT = 3;
 
   /** A thread encrypts or hashes about 0.7 GB/s, so a large model's streams each get their own. */
   private static final int VALUES_PER_IO_THREAD = 12_000_000;
@@ -166,8 +167,8 @@ public final class JvmCommand {
               createRegionalOptions(
                   Math.min(coreCount, Math.max(REGIONAL_CARRIER_COUNT, streamCount)));
           case NATIONAL -> createNationalOptions(Math.min(coreCount, MAX_NATIONAL_CARRIER_COUNT));
-          case SITE -> createSiteOptions(nodeCount, CompilerOptions.createForSite());
-          case KEY_HOLDER -> createSiteOptions(nodeCount, CompilerOptions.createWithoutProfiles());
+          case SITE -> createSiteOptions(nodeCount, ioThreadCount, CompilerOptions.createForSite());
+          case KEY_HOLDER -> createSiteOptions(nodeCount, ioThreadCount, CompilerOptions.createWithoutProfiles());
           case OPERATOR -> List.of();
         });
     return options;
@@ -176,7 +177,8 @@ public final class JvmCommand {
   private static List<String> createCollectorOptions(Role role, int nodeCount) {
     if (nodeCount > 1) {
       // A serial collection would stop every node of a shared process while one core does the work.
-      return List.of("-XX:+UseG1GC");
+      // Further threads mostly wait for each other, and spin while they do.
+      return List.of("-XX:+UseG1GC", "-XX:ParallelGCThreads=2", "-XX:-G1UseConcRefinement");
     }
     if (role != Role.NATIONAL) {
       return List.of("-XX:+UseSerialGC", "-XX:CICompilerCount=2");
@@ -218,7 +220,7 @@ public final class JvmCommand {
   }
 
   /** journal/site-cost.md has the gain. */
-  private static List<String> createSiteOptions(int siteCount, List<String> compilerOptions) {
+  private static List<String> createSiteOptions(int siteCount, int ioThreadCount, List<String> compilerOptions) {
     List<String> options = new ArrayList<>();
     if (siteCount == 1) {
       // The serial collector otherwise gives a third of the heap to short-lived objects.
@@ -226,6 +228,8 @@ public final class JvmCommand {
     } else {
       // G1 otherwise marks a small heap all the time, and fills a large one with garbage.
       options.addAll(List.of("-Xms160m", "-XX:MaxNewSize=96m"));
+      options.add(createCarrierOption(Math.max(SHARED_CARRIER_COUNT, ioThreadCount)));
+      options.add("-XX:CICompilerCount=2");
     }
     // Loading the first round's classes would otherwise cause a full collection.
     options.add("-XX:MetaspaceSize=128m");

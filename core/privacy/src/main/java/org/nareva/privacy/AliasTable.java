@@ -64,19 +64,24 @@ final class AliasTable {
    * outcomes}. For a tie it stores a negative number.
    */
   void fillOutcomes(int[] words, int[] outcomes) {
-    for (int i = 0; i < words.length; i += INTS.length()) {
-      IntVector.fromArray(INTS, words, i).and(SIZE - 1).intoArray(outcomes, i);
-    }
-    int[] entries = this.entries;
+    fillEntries(words, outcomes);
     for (int i = 0; i < words.length; i += INTS.length()) {
       IntVector word = IntVector.fromArray(INTS, words, i);
-      IntVector entry = IntVector.fromArray(INTS, entries, 0, outcomes, i);
+      IntVector entry = IntVector.fromArray(INTS, outcomes, i);
       IntVector difference = word.lanewise(LSHR, INDEX_BITS).sub(entry.lanewise(LSHR, INDEX_BITS));
       entry
           .blend(word, difference.lt(0))
           .and(SIZE - 1)
           .blend(-1, difference.eq(0))
           .intoArray(outcomes, i);
+    }
+  }
+
+  /** Scalar loads, because a SIMD gather takes longer on AMD processors. */
+  private void fillEntries(int[] words, int[] target) {
+    int[] entries = this.entries;
+    for (int i = 0; i < words.length; i++) {
+      target[i] = entries[words[i] & (entries.length - 1)];
     }
   }
 

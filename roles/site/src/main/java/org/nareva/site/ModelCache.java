@@ -122,17 +122,14 @@ final class ModelCache {
     }
   }
 
-  /**
-   * As {@link #fetchModel} for the weights, unless a round has already had this or a later version.
-   */
-  void prefetchWeights(Version version, Source source) throws IOException, InterruptedException {
-    BlobRef weights = version.getWeights();
+  /** As {@link #fetchModel}, unless a round has already had this or a later version. */
+  void prefetchModel(Version version, BlobRef model, Source source) throws IOException, InterruptedException {
     Version held = readHeldRecord();
     if (held.getFederation().isEmpty() // None, or the seed.
         || held.getNumber() < version.getNumber()
-        || (held.equals(version) && FileStamp.read(getPath(weights)).size() < weights.getSize())) {
-      fetchModel(version, weights, source);
-      prefetched = new Verification(weights, FileStamp.read(getPath(weights)), System.nanoTime());
+        || (held.equals(version) && FileStamp.read(getPath(model)).size() < model.getSize())) {
+      fetchModel(version, model, source);
+      prefetched = new Verification(model, FileStamp.read(getPath(model)), System.nanoTime());
     }
   }
 

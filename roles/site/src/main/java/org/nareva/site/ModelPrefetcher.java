@@ -1,5 +1,7 @@
 package org.nareva.site;
 
+import org.nareva.documents.Versions;
+import org.nareva.protocol.v1.BlobRef;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.nareva.documents.VersionSignatures;
@@ -53,7 +55,8 @@ final class ModelPrefetcher {
   private void prefetchVersion(SignedVersion signed) throws InterruptedException {
     try {
       Version version = VersionSignatures.verify(signed, site.config().getRoster());
-      site.models().prefetchWeights(version, ModelCache.createSource(site.upstream(), version));
+      BlobRef model = site.selectModelFile(version, Versions.getTrainingModel(version));
+      site.models().prefetchModel(version, model, ModelCache.createSource(site.upstream(), version));
     } catch (IOException | RuntimeException failure) {
       if (Thread.interrupted()) {
         throw new InterruptedException();

@@ -217,8 +217,7 @@ final class RoundWorker implements Runnable {
   private void downloadModel(SiteAction.Download download)
       throws IOException, InterruptedException {
     Version version = download.version();
-    boolean usesWeights = version.hasDelta() || site.config().getTrainer().isPresent();
-    modelFile = usesWeights ? version.getWeights() : download.model();
+    modelFile = site.selectModelFile(version, download.model());
     site.models().fetchModel(version, modelFile, ModelCache.createSource(site.upstream(), version));
     if (progress.checksModelFirst()) {
       try (var workspace = site.workspaces().acquire()) {

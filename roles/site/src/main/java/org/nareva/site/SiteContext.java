@@ -1,5 +1,6 @@
 package org.nareva.site;
 
+import org.nareva.protocol.v1.Version;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -128,6 +129,11 @@ record SiteContext(
   /** Identifies the records that the site last accepted. It is empty if they are not monitored. */
   Optional<Path> getSnapshotDirectory() {
     return snapshotWatcher.map(SnapshotWatcher::getSnapshotDirectory);
+  }
+
+  /** Returns the file to train on, in a round whose model is {@code roundModel}. */
+  BlobRef selectModelFile(Version version, BlobRef roundModel) {
+    return version.hasDelta() || config.getTrainer().isPresent() ? version.getWeights() : roundModel;
   }
 
   /** Opens and checks the downloaded {@code model}. */

@@ -126,10 +126,10 @@ class ModelCacheTest {
   @Test
   void roundUsesPrefetchedWeightsUnlessTheyChanged() throws Exception {
     fetchVersion(1);
-    cache.prefetchWeights(versions.get(2), this::download);
+    cache.prefetchModel(versions.get(2), getWeights(2), this::download);
     assertThat(fetchVersion(2)).isEmpty();
 
-    cache.prefetchWeights(versions.get(3), this::download);
+    cache.prefetchModel(versions.get(3), getWeights(3), this::download);
     Files.write(cache.getPath(getWeights(3)), new byte[1]);
     assertThat(fetchVersion(3)).contains(getWeights(3));
   }

@@ -6,28 +6,35 @@ import static org.nareva.model.copies.HuffmanEncoder.MAX_CODE_LENGTH;
 import static org.nareva.model.copies.HuffmanEncoder.SYMBOL_COUNT;
 import static org.nareva.model.copies.TrainingCopy.requireValid;
 
-import java.nio.ByteBuffer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.nareva.tensors.InvalidTensorFileException;
 
 /**
  * Reads the stream of {@link HuffmanEncoder}. It has only literals, most of a few bits, so one
- * table lookup yields up to three of them, where zlib yields one: journal/site-cost.md. Not
+ * table lookup yields up to seven of them, where zlib yields one: journal/site-cost.md. Not
  * thread-safe.
  */
 final class HuffmanDecoder {
   /** The block header's bits before the code lengths, which are the same in every stream. */
   private static final int PREAMBLE_BITS = 74;
 
-  private static final int LOOKUP_BITS = 11;
-  private static final int LITERALS_PER_LOOKUP = 3;
-  private static final int LOOKUPS_PER_PEEK = 3;
+  /** Reads and writes 8 bytes of an array at any offset. */
+  static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private static final int LOOKUP_BITS = 12;
+  private static final int LITERALS_PER_LOOKUP = 7;
+  private static final int LOOKUPS_PER_PEEK = 4;
   private static final int LENGTH_BITS = 4;
   private static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
 
-  /** The stream as little-endian words, followed by zeros. */
-  private final int[] words;
+  /** The stream, followed by zeros. */
+  private final byte[] bytes;
 
   private final int streamSize;
 
@@ -35,20 +42,18 @@ final class HuffmanDecoder {
   private final short[] symbolTable = new short[1 << MAX_CODE_LENGTH];
 
   /**
-   * By the next 11 bits, from the low bits up: the total length, the literal count, and a byte for
+   * By the next 12 bits, from the low bits up: the total length, the literal count, and a byte for
    * each literal.
    */
-  private final int[] literalTable = new int[1 << LOOKUP_BITS];
+  private final long[] literalTable = new long[1 << LOOKUP_BITS];
 
   private long bitOffset = PREAMBLE_BITS;
 
-  HuffmanDecoder(byte[] stream) throws InvalidTensorFileException {
-    streamSize = stream.length;
-    words = new int[stream.length / Integer.BYTES + 2];
-    ByteBuffer.wrap(Arrays.copyOf(stream, words.length * Integer.BYTES))
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .asIntBuffer()
-        .get(words);
+  /** Reads {@code streamSize} bytes of {@code input}. */
+  HuffmanDecoder(InputStream input, int streamSize) throws IOException {
+    this.streamSize = streamSize;
+    bytes = new byte[streamSize + Long.BYTES];
+    requireValid(input.readNBytes(bytes, 0, streamSize) == streamSize, "size");
     int[] lengths = new int[SYMBOL_COUNT];
     for (int symbol = 0; symbol < SYMBOL_COUNT; symbol++) {
       lengths[symbol] = HuffmanEncoder.reverseBits((int) peekBits(bitOffset), LENGTH_CODE_BITS);
@@ -83,19 +88,17 @@ final class HuffmanDecoder {
   /** Returns the index at which it stopped: at a long code, or close to {@code end}. */
   private int decodeShortCodes(byte[] output, int start, int end)
       throws InvalidTensorFileException {
-    int[] table = literalTable;
+    long[] table = literalTable;
     long offset = bitOffset;
     int index = start;
-    int entry = -1;
-    while (entry != 0 && index <= end - LOOKUPS_PER_PEEK * LITERALS_PER_LOOKUP) {
+    long entry = -1;
+    while (entry != 0 && index <= end - LOOKUPS_PER_PEEK * Long.BYTES) {
       long bits = peekBits(offset);
       for (int lookup = 0; lookup < LOOKUPS_PER_PEEK; lookup++) {
         entry = table[(int) bits & (table.length - 1)];
-        output[index] = (byte) (entry >> 8);
-        output[index + 1] = (byte) (entry >> 16);
-        output[index + 2] = (byte) (entry >> 24);
-        index += (entry & 0xff) >> LENGTH_BITS;
-        bits >>>= entry & LENGTH_MASK;
+        LONG_VIEW.set(output, index, entry >>> Byte.SIZE);
+        index += ((int) entry & 0xff) >> LENGTH_BITS;
+        bits >>>= (int) entry & LENGTH_MASK;
         offset += entry & LENGTH_MASK;
       }
     }
@@ -110,12 +113,11 @@ final class HuffmanDecoder {
     return entry >> LENGTH_BITS;
   }
 
-  /** Returns at least 33 bits from {@code offset}. */
+  /** Returns at least 57 bits from {@code offset}. */
   private long peekBits(long offset) throws InvalidTensorFileException {
-    int index = (int) (offset >>> 5);
-    requireValid(index + 1 < words.length, "size");
-    return (Integer.toUnsignedLong(words[index]) | (long) words[index + 1] << Integer.SIZE)
-        >>> (offset & 31);
+    int index = (int) (offset >>> 3);
+    requireValid(index <= streamSize, "size");
+    return (long) LONG_VIEW.get(bytes, index) >>> (offset & 7);
   }
 
   private void insertCode(int symbol, int code, int length) throws InvalidTensorFileException {
@@ -125,17 +127,17 @@ final class HuffmanDecoder {
     }
   }
 
-  private int createLiteralEntry(int bits) {
-    int entry = 0;
+  private long createLiteralEntry(int bits) {
+    long entry = 0;
     for (int count = 1; count <= LITERALS_PER_LOOKUP; count++) {
-      int usedBits = entry & LENGTH_MASK;
+      int usedBits = (int) entry & LENGTH_MASK;
       int next = symbolTable[bits >>> usedBits];
       int length = next & LENGTH_MASK;
       int symbol = next >> LENGTH_BITS;
       if (next == 0 || symbol == END_OF_BLOCK || usedBits + length > LOOKUP_BITS) {
         break;
       }
-      entry += (symbol << (Byte.SIZE * count)) + (1 << LENGTH_BITS) + length;
+      entry += ((long) symbol << (Byte.SIZE * count)) + (1 << LENGTH_BITS) + length;
     }
     return entry;
   }

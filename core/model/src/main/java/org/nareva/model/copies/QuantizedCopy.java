@@ -34,6 +34,7 @@ final class QuantizedCopy {
   private static final int CODE_MASK = (1 << CODE_BITS) - 1;
   private static final int MAX_LEVEL = 7;
   private static final int EXACT_CODE = 8;
+  private static final long HIGH_CODE_BITS = 0x8888_8888_8888_8888L;
   private static final int CHUNK_SIZE = 32 * 1024;
 
   private QuantizedCopy() {}
@@ -89,9 +90,7 @@ final class QuantizedCopy {
     long maxStreamSize = HuffmanEncoder.computeMaxSize(Math.ceilDiv(weights.length, 2));
     requireValid(streamSize > 0 && streamSize <= maxStreamSize, "size");
     ByteBuffer exactValues = TrainingCopy.readBytes(input, Float.BYTES * exactCount);
-    byte[] stream = new byte[Math.toIntExact(streamSize)];
-    requireValid(input.readNBytes(stream, 0, stream.length) == stream.length, "size");
-    var codes = new HuffmanDecoder(stream);
+    var codes = new HuffmanDecoder(input, Math.toIntExact(streamSize));
     readWeights(codes, step, exactValues, weights);
     codes.requireEnd();
     requireValid(!exactValues.hasRemaining(), "exact value count");
@@ -122,37 +121,41 @@ final class QuantizedCopy {
     for (int start = 0; start < weights.length; start += 2 * CHUNK_SIZE) {
       int count = Math.min(2 * CHUNK_SIZE, weights.length - start);
       codes.decodeBytes(chunk, Math.ceilDiv(count, 2));
-      decodeChunk(chunk, valuesByCode, exactValues, weights, start, count);
+      decodeChunk(chunk, valuesByCode, weights, start, count);
+      copyExactValuesOfChunk(chunk, exactValues, weights, start, count);
     }
   }
 
+  /** Stores zero for an exact value. */
   private static void decodeChunk(
-      byte[] chunk,
-      float[] valuesByCode,
-      ByteBuffer exactValues,
-      float[] weights,
-      int start,
-      int count)
-      throws InvalidTensorFileException {
+      byte[] chunk, float[] valuesByCode, float[] weights, int start, int count) {
+    int mask = valuesByCode.length - 1; // Unlike CODE_MASK, it lets C2 omit the range checks.
     for (int index = 0; index < count / 2; index++) {
-      weights[start + 2 * index] = decodeWeight(chunk[index], valuesByCode, exactValues);
-      weights[start + 2 * index + 1] =
-          decodeWeight(chunk[index] >> CODE_BITS, valuesByCode, exactValues);
+      int codes = chunk[index];
+      weights[start + 2 * index] = valuesByCode[codes & mask];
+      weights[start + 2 * index + 1] = valuesByCode[(codes >> CODE_BITS) & mask];
     }
     if (count % 2 == 1) {
-      weights[start + count - 1] = decodeWeight(chunk[count / 2], valuesByCode, exactValues);
+      weights[start + count - 1] = valuesByCode[chunk[count / 2] & mask];
     }
   }
 
-  /** Decodes the low {@link #CODE_BITS} of {@code bits}. */
-  private static float decodeWeight(int bits, float[] valuesByCode, ByteBuffer exactValues)
+  /** Tests 16 codes at once, since few are {@link #EXACT_CODE}. */
+  private static void copyExactValuesOfChunk(
+      byte[] chunk, ByteBuffer exactValues, float[] weights, int start, int count)
       throws InvalidTensorFileException {
-    int code = bits & CODE_MASK;
-    if (code != EXACT_CODE) {
-      return valuesByCode[code];
+    for (int first = 0; first < count; first += Long.SIZE / CODE_BITS) {
+      long codes = (long) HuffmanDecoder.LONG_VIEW.get(chunk, first / 2);
+      // The addition sets the high bit of each code that has one of its other bits.
+      long matches = codes & ~((codes & ~HIGH_CODE_BITS) + ~HIGH_CODE_BITS) & HIGH_CODE_BITS;
+      for (; matches != 0; matches &= matches - 1) {
+        int index = first + Long.numberOfTrailingZeros(matches) / CODE_BITS;
+        if (index < count) {
+          requireValid(exactValues.hasRemaining(), "exact value count");
+          weights[start + index] = exactValues.getFloat();
+        }
+      }
     }
-    requireValid(exactValues.hasRemaining(), "exact value count");
-    return exactValues.getFloat();
   }
 
   private static int getCodeShift(int index) {

@@ -1,5 +1,6 @@
 package org.nareva.model.copies;
 
+import java.io.ByteArrayInputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
@@ -37,7 +38,7 @@ class HuffmanEncoderTest {
     byte[] encoded = HuffmanEncoder.encodeBytes(input);
     assertThat((long) encoded.length)
         .isLessThanOrEqualTo(HuffmanEncoder.computeMaxSize(input.length));
-    var decoder = new HuffmanDecoder(encoded);
+    var decoder = new HuffmanDecoder(new ByteArrayInputStream(encoded), encoded.length);
     byte[] literals = new byte[input.length];
     decoder.decodeBytes(literals, literals.length);
     decoder.requireEnd();

@@ -15,6 +15,9 @@ public final class RegionalRecords {
   /** Covers the versions whose weights a region of a large federation keeps. */
   private static final int MAX_SIGNED_COUNT = 256;
 
+  /** A smaller training copy delays a round by under 0.1 s, even on a link of 10 Mbit/s. */
+  private static final int MIN_PREFETCHED_COPY_SIZE = 125_000;
+
   private RegionalRecords() {}
 
   /** Returns the records that are known to be served, and therefore final. */
@@ -37,7 +40,7 @@ public final class RegionalRecords {
     return copies.getServedCount() == 0
         ? Optional.empty()
         : Optional.of(Rounds.parseVersion(copies.getRecords((int) copies.getServedCount() - 1)))
-            .filter(version -> !version.hasTrainingCopy())
+            .filter(version -> !version.hasTrainingCopy() || version.getTrainingCopy().getSize() >= MIN_PREFETCHED_COPY_SIZE)
             .map(Versions::getTrainingModel);
   }
 

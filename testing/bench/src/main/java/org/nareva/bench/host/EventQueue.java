@@ -1,5 +1,9 @@
 package org.nareva.bench.host;
 
+import java.util.function.BooleanSupplier;
+import java.util.Set;
+import java.util.EnumSet;
+import org.nareva.bench.control.NodeEvent.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,6 +16,13 @@ import org.nareva.bench.control.NodeEvent;
 final class EventQueue {
   private static final Duration POLL_WAIT = Duration.ofMillis(500);
   private static final int MAX_BATCH_SIZE = 10_000;
+
+  /** A poll costs milliseconds of CPU, so frequent events wait this long for others. */
+  private static final Duration BATCH_WAIT = Duration.ofMillis(25);
+
+  /** These occur for each site or commit. One at which a node is blocked does not wait. */
+  private static final Set<Kind> FREQUENT_KINDS =
+      EnumSet.of(Kind.JOINED, Kind.DOWNLOADED, Kind.RECORDED, Kind.DELIVERED, Kind.ACCEPTED, Kind.COMMITTED);
 
   /** After this time without a poll, no node waits for the runner. */
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(10);
@@ -36,7 +47,9 @@ final class EventQueue {
       events.add(event.withReleaseId(lastReleaseId));
       releaseAllIfUnattended();
     }
-    notifyAll();
+    if (events.size() == 1 || isUrgent(event)) {
+      notifyAll();
+    }
   }
 
   synchronized List<NodeEvent> poll(long receivedCount) throws InterruptedException {
@@ -44,10 +57,8 @@ final class EventQueue {
     int newlyConfirmed = Math.clamp(receivedCount - confirmedCount, 0, events.size());
     events.subList(0, newlyConfirmed).clear();
     confirmedCount += newlyConfirmed;
-    long deadlineNanos = lastPollNanos + POLL_WAIT.toNanos();
-    while (events.isEmpty() && deadlineNanos - System.nanoTime() > 0) {
-      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
-    }
+    waitUntil(() -> !events.isEmpty(), POLL_WAIT);
+    waitUntil(() -> events.isEmpty() || events.stream().anyMatch(EventQueue::isUrgent), BATCH_WAIT);
     return List.copyOf(events.subList(0, Math.min(events.size(), MAX_BATCH_SIZE)));
   }
 
@@ -67,5 +78,16 @@ final class EventQueue {
       releases.values().forEach(Runnable::run);
       releases.clear();
     }
+  }
+
+  private void waitUntil(BooleanSupplier condition, Duration timeout) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean() && deadlineNanos - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+    }
+  }
+
+  private static boolean isUrgent(NodeEvent event) {
+    return event.releaseId() != 0 || !FREQUENT_KINDS.contains(event.kind());
   }
 }

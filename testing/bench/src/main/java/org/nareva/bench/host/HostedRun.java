@@ -212,6 +212,16 @@ final class HostedRun implements AutoCloseable {
     return new Measurements(usage, network.measureSiteTraffic());
   }
 
+  /**
+   * Returns the cores that a process of several sites sizes its pools for: twice its share of the
+   * host. Threads and model arrays for every core, in each process, would only evict each other.
+   */
+  private int computeFleetCoreCount() {
+    long fleetCount = plan.processes().stream().filter(each -> each.nodeIds().size() > 1).count();
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    return (int) Math.min(coreCount, Math.ceilDiv(2L * coreCount, fleetCount));
+  }
+
   /** The history's process ids sort in the order of their starts, whatever the clock does. */
   private ChildProcess startChild(ProcessPlan process, Consumer<ChildProcess> exitHandler)
       throws IOException {
@@ -235,6 +245,9 @@ final class HostedRun implements AutoCloseable {
         long heapSize =
             JvmCommand.computeStreamingHeapSize(workload.unit(), process.nodeIds().size());
         command.add(command.indexOf("-cp"), "-Xmx" + heapSize); // The last limit applies.
+      }
+      if (process.nodeIds().size() > 1) {
+        command.add(command.indexOf("-cp"), "-XX:ActiveProcessorCount=" + computeFleetCoreCount());
       }
       if (workload.sitesRead()) {
         command.add(command.indexOf("-cp"), READER_COMPILER_OPTION);

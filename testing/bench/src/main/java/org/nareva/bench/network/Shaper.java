@@ -10,6 +10,9 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class Shaper {
   private static final double QUANTUM_SECONDS = 0.01;
+  // Each turn costs both ends a wake-up, so a slow link's turn is longer, up to this size.
+  private static final double MAX_QUANTUM_SECONDS = 0.05;
+  private static final int SLOW_LINK_QUANTUM = 64 * 1024;
   private static final int MIN_QUANTUM = 512;
   // A busy transmitter may make up for this much scheduling delay of the event loop.
   private static final long MAX_LAG_NANOS = 30_000_000;
@@ -41,7 +44,8 @@ final class Shaper {
   void setRate(double bytesPerSecond) {
     this.bytesPerSecond = bytesPerSecond;
     double rate = bytesPerSecond > 0 ? bytesPerSecond : UNLIMITED_BYTES_PER_SECOND;
-    quantum = Math.clamp((long) (rate * QUANTUM_SECONDS), MIN_QUANTUM, EventLoop.BUFFER_SIZE);
+    double turnSize = Math.clamp(SLOW_LINK_QUANTUM, rate * QUANTUM_SECONDS, rate * MAX_QUANTUM_SECONDS);
+    quantum = Math.clamp((long) turnSize, MIN_QUANTUM, EventLoop.BUFFER_SIZE);
     // A pipe also holds the burst that makes up for lag, or the rate would drop under load.
     long burstSize = Math.min((long) (rate * MAX_LAG_NANOS / 1e9), MAX_BURST_SIZE);
     capacity = Math.min((long) (rate * delayNanos / 1e9) + burstSize + 2L * quantum, MAX_CAPACITY);
