@@ -53,8 +53,8 @@ public final class JvmCommand {
   private static final long LARGE_HEAP_SIZE = 1024 * MIB;
 
   /**
-   * A large model's limit is for vectors that a supplied model never allocates. G1 would grow
-   * toward it to collect less often, and fill it with garbage. See journal/national-total.md.
+   * A heap's limit is for vectors or records that most nodes never have. G1 would grow toward it to
+   * collect less often, and fault in new pages for garbage. See journal/national-total.md.
    */
   private static final List<String> ON_DEMAND_HEAP_OPTIONS =
       List.of(
@@ -228,6 +228,9 @@ public final class JvmCommand {
     } else {
       // G1 otherwise marks a small heap all the time, and fills a large one with garbage.
       options.addAll(List.of("-Xms160m", "-XX:MaxNewSize=96m"));
+      options.addAll(ON_DEMAND_HEAP_OPTIONS);
+      // Such a heap is 60% full of model arrays, which is no reason to mark it.
+      options.addAll(List.of("-XX:-G1UseAdaptiveIHOP", "-XX:InitiatingHeapOccupancyPercent=70"));
       options.add(createCarrierOption(Math.max(SHARED_CARRIER_COUNT, ioThreadCount)));
       options.add("-XX:CICompilerCount=2");
     }

@@ -1,5 +1,6 @@
 package org.nareva.site;
 
+import org.nareva.site.training.StreamingTrainer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -120,6 +121,9 @@ public final class SiteNode implements AutoCloseable {
                 roster.getFederation(),
                 ModelDescription.Privacy.PUBLIC,
                 roster.getSettings().records()));
+      }
+      if (!(plan.trainer() instanceof StreamingTrainer)) {
+        process.getWorkspaces().allocateNextBuffer(roster.getSettings().dimension());
       }
       var training = new Training(config, plan);
       Optional<SnapshotWatcher> snapshotWatcher =

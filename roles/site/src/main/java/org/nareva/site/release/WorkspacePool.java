@@ -37,6 +37,18 @@ public final class WorkspacePool {
     }
   }
 
+  /** Allocates the array of the next idle workspace, so that no round waits for the heap to grow. */
+  public void allocateNextBuffer(int dimension) {
+    if (monitor.enterIf(hasIdleWorkspace)) {
+      try {
+        var _ = idleWorkspaces.element().getModelBuffer(dimension);
+        idleWorkspaces.add(idleWorkspaces.remove());
+      } finally {
+        monitor.leave();
+      }
+    }
+  }
+
   void release(Workspace workspace) {
     monitor.enter();
     try {
