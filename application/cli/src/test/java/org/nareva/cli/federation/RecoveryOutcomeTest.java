@@ -9,7 +9,6 @@ import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -147,7 +146,7 @@ class RecoveryOutcomeTest {
   private void startPaidRound() throws Exception {
     federation.isMethodBlocked = "RecordHeaders"::equals;
     federation.resumeTraining();
-    waitUntil(() -> federation.releases.getOrDefault(1L, Map.of()).size() == 8);
+    federation.awaitPayments(1, 8);
   }
 
   private void backUpNationalReplica() throws Exception {
