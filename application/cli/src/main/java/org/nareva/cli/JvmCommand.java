@@ -175,7 +175,8 @@ public final class JvmCommand {
                   Math.min(coreCount, Math.max(REGIONAL_CARRIER_COUNT, streamCount)));
           case NATIONAL -> createNationalOptions(Math.min(coreCount, MAX_NATIONAL_CARRIER_COUNT));
           case SITE -> createSiteOptions(nodeCount, ioThreadCount, CompilerOptions.createForSite());
-          case KEY_HOLDER -> createSiteOptions(nodeCount, ioThreadCount, CompilerOptions.createWithoutProfiles());
+          case KEY_HOLDER ->
+              createSiteOptions(nodeCount, ioThreadCount, CompilerOptions.createWithoutProfiles());
           case OPERATOR -> List.of();
         });
     return options;
@@ -227,7 +228,8 @@ public final class JvmCommand {
   }
 
   /** journal/site-cost.md has the gain. */
-  private static List<String> createSiteOptions(int siteCount, int ioThreadCount, List<String> compilerOptions) {
+  private static List<String> createSiteOptions(
+      int siteCount, int ioThreadCount, List<String> compilerOptions) {
     List<String> options = new ArrayList<>();
     if (siteCount == 1) {
       // The serial collector otherwise gives a third of the heap to short-lived objects.

@@ -123,7 +123,8 @@ final class ModelCache {
   }
 
   /** As {@link #fetchModel}, unless a round has already had this or a later version. */
-  void prefetchModel(Version version, BlobRef model, Source source) throws IOException, InterruptedException {
+  void prefetchModel(Version version, BlobRef model, Source source)
+      throws IOException, InterruptedException {
     Version held = readHeldRecord();
     if (held.getFederation().isEmpty() // None, or the seed.
         || held.getNumber() < version.getNumber()

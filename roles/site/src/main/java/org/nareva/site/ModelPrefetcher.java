@@ -1,10 +1,10 @@
 package org.nareva.site;
 
-import org.nareva.documents.Versions;
-import org.nareva.protocol.v1.BlobRef;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.nareva.documents.VersionSignatures;
+import org.nareva.documents.Versions;
+import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.Version;
 import org.slf4j.Logger;
@@ -56,7 +56,8 @@ final class ModelPrefetcher {
     try {
       Version version = VersionSignatures.verify(signed, site.config().getRoster());
       BlobRef model = site.selectModelFile(version, Versions.getTrainingModel(version));
-      site.models().prefetchModel(version, model, ModelCache.createSource(site.upstream(), version));
+      site.models()
+          .prefetchModel(version, model, ModelCache.createSource(site.upstream(), version));
     } catch (IOException | RuntimeException failure) {
       if (Thread.interrupted()) {
         throw new InterruptedException();

@@ -1,6 +1,5 @@
 package org.nareva.site;
 
-import org.nareva.protocol.v1.Version;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +12,7 @@ import org.nareva.config.Settings;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.SiteBudget;
+import org.nareva.protocol.v1.Version;
 import org.nareva.site.ledger.BudgetStatus;
 import org.nareva.site.ledger.Ledger;
 import org.nareva.site.ledger.LedgerState;
@@ -133,7 +133,9 @@ record SiteContext(
 
   /** Returns the file to train on, in a round whose model is {@code roundModel}. */
   BlobRef selectModelFile(Version version, BlobRef roundModel) {
-    return version.hasDelta() || config.getTrainer().isPresent() ? version.getWeights() : roundModel;
+    return version.hasDelta() || config.getTrainer().isPresent()
+        ? version.getWeights()
+        : roundModel;
   }
 
   /** Opens and checks the downloaded {@code model}. */

@@ -40,7 +40,10 @@ public final class RegionalRecords {
     return copies.getServedCount() == 0
         ? Optional.empty()
         : Optional.of(Rounds.parseVersion(copies.getRecords((int) copies.getServedCount() - 1)))
-            .filter(version -> !version.hasTrainingCopy() || version.getTrainingCopy().getSize() >= MIN_PREFETCHED_COPY_SIZE)
+            .filter(
+                version ->
+                    !version.hasTrainingCopy()
+                        || version.getTrainingCopy().getSize() >= MIN_PREFETCHED_COPY_SIZE)
             .map(Versions::getTrainingModel);
   }
 

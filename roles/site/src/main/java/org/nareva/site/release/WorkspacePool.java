@@ -37,7 +37,9 @@ public final class WorkspacePool {
     }
   }
 
-  /** Allocates the array of the next idle workspace, so that no round waits for the heap to grow. */
+  /**
+   * Allocates the array of the next idle workspace, so that no round waits for the heap to grow.
+   */
   public void allocateNextBuffer(int dimension) {
     if (monitor.enterIf(hasIdleWorkspace)) {
       try {

@@ -1,16 +1,16 @@
 package org.nareva.bench.host;
 
-import java.util.function.BooleanSupplier;
-import java.util.Set;
-import java.util.EnumSet;
-import org.nareva.bench.control.NodeEvent.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.nareva.bench.control.NodeEvent;
+import org.nareva.bench.control.NodeEvent.Kind;
 
 /** Keeps the children's events until the runner confirms them. Thread-safe. */
 final class EventQueue {
@@ -22,7 +22,13 @@ final class EventQueue {
 
   /** These occur for each site or commit. One at which a node is blocked does not wait. */
   private static final Set<Kind> FREQUENT_KINDS =
-      EnumSet.of(Kind.JOINED, Kind.DOWNLOADED, Kind.RECORDED, Kind.DELIVERED, Kind.ACCEPTED, Kind.COMMITTED);
+      EnumSet.of(
+          Kind.JOINED,
+          Kind.DOWNLOADED,
+          Kind.RECORDED,
+          Kind.DELIVERED,
+          Kind.ACCEPTED,
+          Kind.COMMITTED);
 
   /** After this time without a poll, no node waits for the runner. */
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(10);

@@ -44,7 +44,8 @@ final class Shaper {
   void setRate(double bytesPerSecond) {
     this.bytesPerSecond = bytesPerSecond;
     double rate = bytesPerSecond > 0 ? bytesPerSecond : UNLIMITED_BYTES_PER_SECOND;
-    double turnSize = Math.clamp(SLOW_LINK_QUANTUM, rate * QUANTUM_SECONDS, rate * MAX_QUANTUM_SECONDS);
+    double turnSize =
+        Math.clamp(SLOW_LINK_QUANTUM, rate * QUANTUM_SECONDS, rate * MAX_QUANTUM_SECONDS);
     quantum = Math.clamp((long) turnSize, MIN_QUANTUM, EventLoop.BUFFER_SIZE);
     // A pipe also holds the burst that makes up for lag, or the rate would drop under load.
     long burstSize = Math.min((long) (rate * MAX_LAG_NANOS / 1e9), MAX_BURST_SIZE);
