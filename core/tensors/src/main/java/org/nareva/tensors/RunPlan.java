@@ -112,8 +112,10 @@ public record RunPlan(
               .collect(Collectors.toSet());
       Set<String> statisticNames = plan.get().statistics.keySet();
       for (String name :
-          Stream.concat(statisticNames.stream(), plan.get().rateFactors.keySet().stream()).toList()) {
-        if (!names.contains(name) || (statisticNames.contains(name) && frozenNames.contains(name))) {
+          Stream.concat(statisticNames.stream(), plan.get().rateFactors.keySet().stream())
+              .toList()) {
+        if (!names.contains(name)
+            || (statisticNames.contains(name) && frozenNames.contains(name))) {
           throw new InvalidTensorFileException(
               "metadata %s names \"%s\", which is a frozen statistic or not a floating-point tensor of the model"
                   .formatted(METADATA_KEY, name));

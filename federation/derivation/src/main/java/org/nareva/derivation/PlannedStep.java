@@ -33,7 +33,9 @@ final class PlannedStep {
 
   /** A tensor's indices in the model. */
   private record Range(int start, int end) {
-    /** Returns the part within {@code count} values from {@code origin}, moved to {@code offset}. */
+    /**
+     * Returns the part within {@code count} values from {@code origin}, moved to {@code offset}.
+     */
     Range intersect(int origin, int count, int offset) {
       return new Range(
           offset + Math.clamp((long) start - origin, 0, count),
@@ -84,8 +86,7 @@ final class PlannedStep {
       if (phases != null) {
         boolean isActive = phases.getFirst() <= phase && phase <= phases.getLast();
         long roundCount = progress.step() - phases.getFirst() * progress.phaseLength();
-        statistics.add(
-            new Statistic(range, isActive ? roundCount : 0));
+        statistics.add(new Statistic(range, isActive ? roundCount : 0));
       }
       start = range.end();
     }

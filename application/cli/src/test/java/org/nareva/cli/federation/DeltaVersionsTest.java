@@ -30,7 +30,6 @@ import org.nareva.tensors.RunPlan;
 import org.nareva.tensors.Safetensors;
 import org.nareva.tensors.TensorFile;
 
-
 /** A supplied model's versions, from the server step to sites, readers and the auditor. */
 @SuppressWarnings("NullAway.Init")
 class DeltaVersionsTest {
@@ -135,7 +134,8 @@ class DeltaVersionsTest {
     Arrays.fill(weights, 0.25f);
     Path model = directory.resolve("model.safetensors");
     try (OutputStream output = Files.newOutputStream(model)) {
-      Safetensors.writeFloats(output, new FloatTensors(ModelFile.createLayout(dimension), weights, metadata));
+      Safetensors.writeFloats(
+          output, new FloatTensors(ModelFile.createLayout(dimension), weights, metadata));
     }
     var federation =
         new InProcessFederation(
