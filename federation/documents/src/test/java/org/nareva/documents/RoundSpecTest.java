@@ -1,5 +1,6 @@
 package org.nareva.documents;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nareva.documents.testing.TestFederation.MODEL_HASH;
 import static org.nareva.documents.testing.TestFederation.assertRefused;
@@ -129,7 +130,7 @@ class RoundSpecTest {
 
   @Test
   void refusesOversizedSpec() {
-    ByteString oversized = spec.getBytes().concat(spec.getBytes());
+    ByteString oversized = ByteString.copyFrom(Collections.nCopies(6, spec.getBytes()));
 
     assertRefused(Reason.MALFORMED, () -> RoundSpec.verify(oversized, roster));
   }

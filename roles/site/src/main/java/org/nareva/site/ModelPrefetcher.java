@@ -4,6 +4,8 @@ import java.util.Optional;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.nareva.documents.VersionSignatures;
+import org.nareva.documents.Versions;
+import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.Version;
 import org.slf4j.Logger;
@@ -56,9 +58,10 @@ private final SiteTasks tasks;
   private void prefetchVersion(SignedVersion signed) throws InterruptedException {
     try {
       Version version = VersionSignatures.verify(signed, site.config().getRoster());
-      Optional<ModelCache> models = tasks.findModels(version.getTask().getId());
-      if (models.isPresent()) {
-        models.get().prefetchWeights(version, ModelCache.createSource(site.upstream(), version));
+      SiteContext task = tasks.findReadyContext(version.getTask().getId()).orElse(null);
+      if (task != null) {
+        BlobRef model = task.selectModelFile(version, Versions.getTrainingModel(version));
+        task.models().prefetchModel(version, model, ModelCache.createSource(site.upstream(), version));
       }
     } catch (IOException | RuntimeException failure) {
       if (Thread.interrupted()) {

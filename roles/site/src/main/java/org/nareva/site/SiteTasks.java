@@ -54,13 +54,13 @@ final class SiteTasks implements AutoCloseable {
         || (joined != null && first.policyMonitor().findTaskRule(id).equals(Optional.of(joined.getRule())));
   }
 
-  synchronized Optional<ModelCache> findModels(String taskId) {
+  synchronized Optional<SiteContext> findReadyContext(String taskId) {
     return taskId.equals(Task.FIRST_ID)
-        ? Optional.of(first.models())
+        ? Optional.of(first)
         : Optional.ofNullable(tasksById.get(taskId))
             .map(JoinedTask::getContext)
             .filter(context -> context.taskReadiness() == Readiness.READY)
-            .map(SiteContext::models);
+            ;
   }
 
   /** Deletes the models and the copies of records of all other tasks. Requires that no round runs. */

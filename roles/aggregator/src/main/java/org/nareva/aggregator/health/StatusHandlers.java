@@ -4,6 +4,7 @@ import org.nareva.aggregator.state.Tasks;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.TreeSet;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rounds.AdoptedRegions;
 import org.nareva.aggregator.rounds.ChildMonitor;
@@ -140,6 +141,7 @@ status.setUnservedPaidRounds(state.getUnservedPaidRounds());
     return status
         .setDiskFailed(health.hasFailed(LeaderStep.DISK))
         .setIsolated(replica.group.isIsolated())
+        .addAllVoterIds(new TreeSet<>(replica.group.getVoters().ids()))
         .setReady(
             status.getReady()
                 && !status.getDiskFailed()
