@@ -43,11 +43,15 @@ public final class KeyHolderNode implements AutoCloseable {
   private final ApprovedHeaders headers;
   private final HolderCheckpoint checkpoint;
 
+  /** A later roster's new holder replaces one with votes, so it is not ready until it has them. */
+  private final boolean startsUnderFirstRoster;
+
   private KeyHolderNode(
       RpcServer server,
       KeyHolderService service,
       HolderCheckpoint checkpoint,
-      CheckpointFile file) {
+      CheckpointFile file, boolean startsUnderFirstRoster) {
+    this.startsUnderFirstRoster = startsUnderFirstRoster;
     this.checkpoint = checkpoint;
     drain = service.drain;
     headers = service.headers;
@@ -84,13 +88,13 @@ public final class KeyHolderNode implements AutoCloseable {
             WatermarkSection.createService(checkpoint),
             new CheckpointService(checkpoint, () -> FirstStartMarker.deleteMarker(marker)));
     return new KeyHolderNode(
-        RpcServer.start(config, services, interceptors), service, checkpoint, file);
+        RpcServer.start(config, services, interceptors), service, checkpoint, file, config.getRoster().getVersion() == 1);
   }
 
   /** Returns whether the next holder may be restarted, as far as this one is concerned. */
   public boolean isReady() {
     return drain.isReady()
-        && (checkpoint.isReady() || checkpoint.isFirstStart())
+        && (checkpoint.isReady() || (checkpoint.isFirstStart() && startsUnderFirstRoster))
         && checkpoint.isWritable();
   }
 

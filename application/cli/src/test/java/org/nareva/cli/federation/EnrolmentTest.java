@@ -446,7 +446,7 @@ class EnrolmentTest {
       }
       Thread.sleep(100);
     }
-    fail("timeout; status: %s", runCommand("status", consortium.getNode("operator")));
+    fail("the condition did not hold within %s%s", TIMEOUT, FederationDiagnostics.describeOpenFederations());
   }
 
   private static Process startProcess(String proxyUrl, String command, Path node)

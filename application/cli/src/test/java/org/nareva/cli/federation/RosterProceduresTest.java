@@ -133,6 +133,23 @@ class RosterProceduresTest {
         consortium.signRoster("--revoke", "operator", "--replace", request), List.of(request));
   }
 
+  /** An operator replaces the next holder once this one is ready, and 3 empty ones stop training. */
+  @Test
+  void replacementOfAKeyHolderIsNotReadyWhileItIsEmpty() throws Exception {
+    DurableFiles.deleteRecursively(consortium.getNode("keyholder-0"));
+    Path request = consortium.requestServer("keyholder-0", "--role=keyholder");
+    consortium.installRoster(consortium.signRoster("--replace", request), List.of(request));
+
+    try (var federation = new InProcessFederation(consortium.directory)) {
+      federation.startNode("keyholder-0");
+      federation.startNode("keyholder-1");
+      // Every holder is unready for the same time after its start.
+      InProcessFederation.waitUntil(federation.getKeyHolder("keyholder-1")::isReady);
+
+      assertThat(federation.getKeyHolder("keyholder-0").isReady()).isFalse();
+    }
+  }
+
   @Test
   void firstInstallOnANewVolumeWritesThePolicy() throws IOException {
     Path request = consortium.requestSite("new-site", "north");
