@@ -32,7 +32,11 @@ public final class RefusedException extends RuntimeException {
 
   /** Returns whether the same request can succeed later or at another replica. */
   public boolean isRetryable() {
-    return switch (getReason()) {
+    return isRetryable(refusal);
+  }
+
+  public static boolean isRetryable(Refusal refusal) {
+    return switch (refusal.getReason()) {
       case NOT_LEADER, BUSY, ROUND_NOT_READY, WRONG_OFFSET, STORAGE_FAILURE, PROTOCOL_MISMATCH ->
           true;
       default -> false;

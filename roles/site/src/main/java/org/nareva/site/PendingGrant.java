@@ -1,74 +1,107 @@
 package org.nareva.site;
 
-import com.google.common.base.Throwables;
 import java.time.Duration;
-import java.util.Objects;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import org.nareva.client.Upstream;
+import org.nareva.client.RoundSubscription;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Grant;
 import org.nareva.protocol.v1.GrantRequest;
+import org.nareva.site.release.ReleaseSchedule;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A site's request for the grant of one release. It is sent at a fixed time of the {@link
- * ReleaseSchedule}, whatever training does, and overlaps the building of the release.
+ * A site's request for the grant of one release. It joins the heartbeats at a fixed time of the
+ * {@link ReleaseSchedule}, whatever training does, and overlaps the building of the release. Each
+ * acknowledgement then renews the grant.
  */
 final class PendingGrant implements AutoCloseable {
-  private final Upstream upstream;
-  private final GrantRequest request;
-  private FutureTask<Long> expiryNanos;
+  private static final Logger LOGGER = LoggerFactory.getLogger(PendingGrant.class);
 
-  /** Sends the first request after {@code delay}. */
-  PendingGrant(Upstream upstream, GrantRequest request, Duration delay) {
-    this.upstream = upstream;
-    this.request = request;
-    expiryNanos = startRequest(delay);
+  /** The wait for a grant after which the site logs its cause. */
+  private static final Duration WARNING_DELAY = Duration.ofSeconds(10);
+
+  private final RoundSubscription subscription;
+  private final long round;
+  private final long createdAtNanos = System.nanoTime();
+  private final long warningNanos;
+  private final Thread timer;
+  private boolean isClosed;
+  private boolean hasWarned;
+
+  /** The last expired grant whose renewal was requested. */
+  private Grant usedAnswer = Grant.getDefaultInstance();
+
+  /** Sends the request after {@code delay}. */
+  PendingGrant(RoundSubscription subscription, GrantRequest request, Duration delay) {
+    this.subscription = subscription;
+    round = request.getRound();
+    warningNanos = createdAtNanos + Math.max(0, delay.toNanos()) + WARNING_DELAY.toNanos();
+    timer = Thread.ofVirtual().name("grant").start(() -> sendRequest(request, delay));
   }
 
   /** Returns whether the site may pay now. */
   boolean isValid() {
-    return expiryNanos.state() == Future.State.SUCCESS
-        && System.nanoTime() - expiryNanos.resultNow() < 0;
+    Grant answer = subscription.getGrant();
+    return isCurrent(answer)
+        && !answer.hasRefusal()
+        && System.nanoTime() - answer.getReportSentAtNanos()
+            < TimeUnit.MILLISECONDS.toNanos(answer.getValidityMillis());
   }
 
   /**
-   * Waits up to {@code timeout} for the request in flight.
+   * Waits up to {@code timeout} for an answer that {@link #renewIfExpired} has not seen.
    *
    * @throws RefusedException if the region's refusal is final
    */
   void awaitAnswer(Duration timeout) throws InterruptedException {
-    try {
-      expiryNanos.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-    } catch (TimeoutException _) {
-      // The caller checks isValid.
-    } catch (ExecutionException failure) {
-      Throwables.throwIfUnchecked(Objects.requireNonNullElse(failure.getCause(), failure));
-      throw new IllegalStateException("the request for a grant failed", failure);
+    Grant answer =
+        subscription.awaitGrant(
+            next -> isCurrent(next) && !isDenial(next) && !next.equals(usedAnswer), timeout);
+    if (isCurrent(answer) && answer.hasRefusal() && !isDenial(answer)) {
+      throw new RefusedException(answer.getRefusal());
+    }
+    if (!hasWarned && isCurrent(answer) && isDenial(answer) && System.nanoTime() - warningNanos > 0) {
+      hasWarned = true;
+      LOGGER.warn("round {} is still unpaid: {}", round, answer.getRefusal().getDetail());
     }
   }
 
-  /** Asks again if the last grant has expired. */
+  /** Asks again, once for each expired grant. After a denial, the region answers by itself. */
   void renewIfExpired() {
-    if (expiryNanos.state() == Future.State.SUCCESS && !isValid()) {
-      expiryNanos = startRequest(Duration.ZERO);
+    Grant answer = subscription.getGrant();
+    if (isCurrent(answer) && !answer.hasRefusal() && !answer.equals(usedAnswer) && !isValid()) {
+      usedAnswer = answer;
+      subscription.sendReport();
     }
   }
 
+  /** Cancels a request that is not sent yet. Withdrawing a sent one now would reveal this time. */
   @Override
-  public void close() {
-    expiryNanos.cancel(/* mayInterruptIfRunning= */ true);
+  public synchronized void close() {
+    isClosed = true;
+    timer.interrupt();
   }
 
-  private FutureTask<Long> startRequest(Duration delay) {
-    var task =
-        new FutureTask<>(
-            () -> {
-              Thread.sleep(delay);
-              return upstream.requestGrant(request);
-            });
-    Thread.ofVirtual().name("grant").start(task);
-    return task;
+  /** An answer to an earlier report may come from a group that no longer serves the site. */
+  private boolean isCurrent(Grant answer) {
+    return answer.getRound() == round && answer.getReportSentAtNanos() - createdAtNanos >= 0;
+  }
+
+  private static boolean isDenial(Grant answer) {
+    return RefusedException.isRetryable(answer.getRefusal());
+  }
+
+  private void sendRequest(GrantRequest request, Duration delay) {
+    try {
+      Thread.sleep(delay);
+    } catch (InterruptedException _) {
+      return;
+    }
+    synchronized (this) {
+      if (!isClosed) {
+        subscription.updateReport(report -> report.setGrantRequest(request));
+      }
+    }
   }
 }

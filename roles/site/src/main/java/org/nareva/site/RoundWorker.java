@@ -1,5 +1,6 @@
 package org.nareva.site;
 
+import org.nareva.protocol.v1.ChildReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -179,6 +180,7 @@ final class RoundWorker implements Runnable {
             drawRelease(draw);
           } finally {
             site.storageMonitor().suspendProbes(Duration.ZERO);
+            site.subscription().updateNextHeartbeat(ChildReport.Builder::clearGrantRequest);
           }
           if (outcomeReported) {
             return;
@@ -270,7 +272,7 @@ final class RoundWorker implements Runnable {
     release.awaitEnd();
     // An earlier report would reveal when the payload was complete.
     SiteBudget budget = site.createBudgetReport();
-    site.subscription().updateReport(report -> report.setBudget(budget));
+    site.subscription().updateNextHeartbeat(report -> report.setBudget(budget));
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.nareva.site;
 
+import org.nareva.protocol.v1.Grant;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,7 +50,6 @@ final class FakeRegion implements Upstream {
   final List<Long> downloadOffsets = new ArrayList<>();
   final Map<Long, Signed> reservations = new HashMap<>();
   final Map<Long, ByteString> uploads = new HashMap<>();
-  final List<Long> grantRequestNanos = new CopyOnWriteArrayList<>();
   final List<Long> trialSizes = new CopyOnWriteArrayList<>();
   volatile Duration grantValidity = GRANT_VALIDITY;
   volatile Refusal grantRefusal;
@@ -70,6 +70,8 @@ final class FakeRegion implements Upstream {
   private Stall stall = Stall.NONE;
   private boolean stalled;
   private int subscriptionCount;
+  private int grantRequestCount;
+  private ChildReport openRequest;
   private volatile Thread subscriberThread;
 
   synchronized void publishView(RoundView nextView, ByteString servedModel) {
@@ -143,24 +145,33 @@ final class FakeRegion implements Upstream {
     acknowledgedView = view;
     sentViewCount++;
     if (subscriber.hasNewReport()) {
-      reports.add(subscriber.takeReport());
+      ChildReport report = subscriber.takeReport();
+      reports.add(report);
+      if (report.hasGrantRequest()) {
+        grantRequestCount++;
+        openRequest = report;
+      }
+    }
+    if (openRequest != null && stall != Stall.BEFORE_GRANT) {
+      subscriber.handleView(RoundView.newBuilder().setGrant(createGrant(openRequest)).build());
+      openRequest = null;
     }
     notifyAll();
   }
 
-  @Override
-  public synchronized long requestGrant(GrantRequest request) throws InterruptedException {
-    grantRequestNanos.add(System.nanoTime());
-    notifyAll();
-    blockAt(Stall.BEFORE_GRANT);
-    if (grantRefusal != null) {
-      throw new RefusedException(grantRefusal);
-    }
-    return System.nanoTime() + grantValidity.toNanos();
+  private Grant createGrant(ChildReport report) {
+    Grant.Builder grant =
+        Grant.newBuilder()
+            .setRound(report.getGrantRequest().getRound())
+            .setReportSentAtNanos(report.getSentAtNanos());
+    Duration waitTime = Duration.ofNanos(System.nanoTime() - report.getSentAtNanos());
+    return grantRefusal == null
+        ? grant.setValidityMillis(waitTime.plus(grantValidity).toMillis()).build()
+        : grant.setRefusal(grantRefusal).build();
   }
 
   synchronized void awaitGrantRequests(int expectedCount) throws InterruptedException {
-    waitUntil(() -> grantRequestNanos.size() >= expectedCount);
+    waitUntil(() -> grantRequestCount >= expectedCount);
   }
 
   synchronized void awaitBuiltRound(long round) throws InterruptedException {

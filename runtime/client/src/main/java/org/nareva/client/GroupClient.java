@@ -170,29 +170,6 @@ public final class GroupClient implements Upstream {
   }
 
   @Override
-  public long requestGrant(GrantRequest request) throws InterruptedException {
-    return createOperation("RequestGrant", Operation.NO_TIMEOUT)
-        .callLeader(
-            target -> {
-              long sentAtNanos = System.nanoTime();
-              Grant grant =
-                  ReplicaCall.callUnary(
-                      target, AggregatorGrpc.getRequestGrantMethod(), request, UNARY_TIMEOUT);
-              long expiryNanos =
-                  sentAtNanos
-                      + TimeUnit.MILLISECONDS.toNanos(
-                          Math.clamp(grant.getValidityMillis(), 0, UNARY_TIMEOUT.toMillis()));
-              if (System.nanoTime() - expiryNanos >= 0) {
-                var late =
-                    Refusals.toStatusException(
-                        new RefusedException(Reason.BUSY, "the grant expired before its arrival"));
-                throw late.getStatus().asException(late.getTrailers());
-              }
-              return expiryNanos;
-            });
-  }
-
-  @Override
   public boolean uploadTrial(long size, Duration timeout) throws InterruptedException {
     Operation operation = createOperation("UploadTrial", timeout);
     try {

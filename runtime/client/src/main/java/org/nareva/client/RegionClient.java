@@ -96,11 +96,6 @@ public final class RegionClient implements Upstream {
   }
 
   @Override
-  public long requestGrant(GrantRequest request) throws InterruptedException {
-    return callAssignee(group -> group.requestGrant(request));
-  }
-
-  @Override
   public boolean uploadTrial(long size, Duration timeout) throws InterruptedException {
     return getClient().uploadTrial(size, timeout);
   }

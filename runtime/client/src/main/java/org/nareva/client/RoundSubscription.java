@@ -1,5 +1,7 @@
 package org.nareva.client;
 
+import java.util.function.BooleanSupplier;
+import org.nareva.protocol.v1.Grant;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ComparisonChain;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -44,6 +46,8 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   private RoundView view = RoundView.getDefaultInstance();
   private @Nullable RoundView firstView;
   private RoundDirective directive = RoundDirective.getDefaultInstance();
+  private boolean signalsNextDirective;
+  private Grant grant = Grant.getDefaultInstance();
   private SignedVersion announcedVersion = SignedVersion.getDefaultInstance();
   private long openedAtNanos;
   private long answeredAtNanos = System.nanoTime();
@@ -98,13 +102,23 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
 
   /** Sends the edited report at once, if it differs. */
   public synchronized void updateReport(UnaryOperator<ChildReport.Builder> edit) {
-    ChildReport next = edit.apply(report.toBuilder()).build();
-    if (!next.equals(report)) {
-      report = next;
-      hasNewReport = true;
-      LockSupport.unpark(thread);
+    ChildReport previous = report;
+    updateNextHeartbeat(edit);
+    if (!report.equals(previous)) {
+      sendReport();
       notifyAll();
     }
+  }
+
+  /** Edits the report without sending it earlier. */
+  public synchronized void updateNextHeartbeat(UnaryOperator<ChildReport.Builder> edit) {
+    report = edit.apply(report.toBuilder()).build();
+  }
+
+  /** Sends the report at once. */
+  public void sendReport() {
+    hasNewReport = true;
+    LockSupport.unpark(thread);
   }
 
   /** Returns whether the leader has answered within {@code timeout}. */
@@ -119,6 +133,23 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   /** Returns the national leader's last directive, which is empty if it had none to give. */
   public synchronized RoundDirective getDirective() {
     return directive;
+  }
+
+  /** Runs {@code onViewChange} at the next directive, even if that only renews the lease. */
+  public synchronized void signalNextDirective() {
+    signalsNextDirective = true;
+  }
+
+  /** Returns the region's last answer to a {@code grant_request}. */
+  public synchronized Grant getGrant() {
+    return grant;
+  }
+
+  /** Returns the last answer, once it satisfies {@code condition} or after {@code timeout}. */
+  public synchronized Grant awaitGrant(Predicate<Grant> condition, Duration timeout)
+      throws InterruptedException {
+    waitUntil(() -> condition.test(grant), timeout);
+    return grant;
   }
 
   public synchronized HostNotice getNotice() {
@@ -157,11 +188,16 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   /** Returns the latest view, once it satisfies {@code condition} or after {@code timeout}. */
   public synchronized RoundView awaitView(Predicate<RoundView> condition, Duration timeout)
       throws InterruptedException {
+    waitUntil(() -> condition.test(view), timeout);
+    return view;
+  }
+
+  private synchronized void waitUntil(BooleanSupplier condition, Duration timeout)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (!condition.test(view) && deadlineNanos - System.nanoTime() > 0) {
+    while (!condition.getAsBoolean() && deadlineNanos - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
     }
-    return view;
   }
 
   /** Returns the region's latest version, once that is not {@code known} and the site checks in. */
@@ -187,7 +223,7 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     lastInterval = interval;
     return report.toBuilder()
         .setSoftwareVersion(SoftwareVersion.CURRENT)
-        .setSentAtNanos(isSite ? 0 : System.nanoTime())
+        .setSentAtNanos(isSite && !report.hasGrantRequest() ? 0 : System.nanoTime())
         .setIntervalMillis((int) Math.max(1, Math.max(intervalMillis, drawMinIntervalMillis())))
         .build();
   }
@@ -219,10 +255,16 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
       HostNotice previousNotice = notice;
       directive = next.getDirective();
       notice = next.getNotice();
+      if (next.hasGrant()) {
+        grant = next.getGrant();
+        notifyAll();
+      }
       if (endsOutage
+          || signalsNextDirective
           || !notice.equals(previousNotice)
           || directive.getRound() != previous.getRound()
           || directive.getSealRule() != previous.getSealRule()) {
+        signalsNextDirective = false;
         onViewChange.run();
       }
     }

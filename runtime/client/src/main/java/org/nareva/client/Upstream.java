@@ -52,13 +52,6 @@ public interface Upstream extends AutoCloseable {
   SpendRecord getSpend(ByteString nonce) throws InterruptedException;
 
   /**
-   * Asks until the region grants the payment.
-   *
-   * @return the {@link System#nanoTime} at which the grant expires, which may have passed
-   */
-  long requestGrant(GrantRequest request) throws InterruptedException;
-
-  /**
    * Returns whether a majority of the group stored {@code size} random bytes within {@code
    * timeout}.
    */

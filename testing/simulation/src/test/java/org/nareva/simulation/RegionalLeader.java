@@ -1,5 +1,6 @@
 package org.nareva.simulation;
 
+import org.nareva.aggregator.state.GrantPolicy.Decision;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
@@ -58,6 +59,7 @@ final class RegionalLeader extends Leader {
 
   private HostNotice nationalNotice = HostNotice.getDefaultInstance();
   private long answeredAtNanos;
+  private long grantCommitNanos = -GrantPolicy.MAX_EVIDENCE_AGE.toNanos();
   private ChildReport report = ChildReport.getDefaultInstance();
   private RegionalPolicy.Inputs inputs;
   private RoundDirective directive = RoundDirective.getDefaultInstance();
@@ -188,27 +190,35 @@ final class RegionalLeader extends Leader {
 
   /** Returns the time at which the grant expires. Each simulated site has one process. */
   CompletableFuture<Long> handleGrantRequest(String siteId, GrantRequest request) {
-    var _ = decideGrant(siteId, request);
-    return commitCommand(Commands.createGrant(Rounds.getChild(state.getRound(), siteId), request))
-        .thenApply(_ -> getNowNanos() + decideGrant(siteId, request).toNanos());
+    return switch (decideGrant(siteId, request)) {
+      case Decision.Granted(Duration validity) ->
+          CompletableFuture.completedFuture(getNowNanos() + validity.toNanos());
+      case Decision.Uncommitted(Command command, _) ->
+          commitCommand(command)
+              .thenCompose(
+                  _ -> {
+                    grantCommitNanos = getNowNanos();
+                    return handleGrantRequest(siteId, request);
+                  });
+      case Decision.Denied(String cause) -> throw new RefusedException(Reason.ROUND_NOT_READY, cause);
+    };
   }
 
-  private Duration decideGrant(String siteId, GrantRequest request) {
+  private Decision decideGrant(String siteId, GrantRequest request) {
     Duration lease =
         Duration.ofMillis(
                 directive.getRound() == request.getRound() ? directive.getLeaseMillis() : 0)
             .minusNanos(getNowNanos() - directive.getReportSentAtNanos());
-    return GrantPolicy.decideGrant(
-        state.getRound(),
-        siteId,
-        request,
+    var grantInputs =
         new GrantPolicy.Inputs(
             scheduler.mutation == Mutation.IGNORE_LEASE ? GrantPolicy.MAX_EVIDENCE_AGE : lease,
             directive.getDenial(),
             /* hasBlockedDisk= */ false,
             inputs == null ? new Liveness(Map.of(), Set.of(), Set.of()) : inputs.liveness(),
             getContactAges(),
-            /* otherGrantAge= */ Duration.ofDays(1)));
+            Duration.ofNanos(getNowNanos() - grantCommitNanos));
+    return new GrantPolicy(state.getRound(), grantInputs)
+        .decideGrant(siteId, request, /* otherGrantAge= */ Duration.ofDays(1));
   }
 
   @Override

@@ -61,10 +61,10 @@ class AuthorizationTest {
     Map<List<String>, Set<String>> admitted =
         Map.of(
             List.of("region-0-site-0", REGION_ID),
-            Sets.union(CHILD_METHODS, Set.of("RequestGrant")),
+            CHILD_METHODS,
             // Region 0 is a standby of region 3, and not of region 1.
             List.of("region-3-site-0", REGION_ID),
-            Sets.union(CHILD_METHODS, Set.of("RequestGrant")),
+            CHILD_METHODS,
             List.of("region-1-replica-0", REGION_ID),
             Set.of("GetStatus"),
             List.of(REGION_ID, REGION_ID),

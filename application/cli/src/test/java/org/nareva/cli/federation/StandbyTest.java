@@ -154,7 +154,7 @@ class StandbyTest {
 
   /** The round's list cannot be sealed before the pause, which keeps the next one from opening. */
   private void runOneRound(InProcessFederation federation, int round) throws Exception {
-    federation.isMethodBlocked = "RequestGrant"::equals;
+    federation.isMethodBlocked = "Reserve"::equals;
     federation.resumeTraining();
     federation.awaitLeaderStatus(status -> status.getView().getRound() == round);
     federation.control(ControlRequest.newBuilder().setSetPaused(true));

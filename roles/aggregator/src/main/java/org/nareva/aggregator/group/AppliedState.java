@@ -65,6 +65,7 @@ public final class AppliedState implements ReplicatedState {
   private volatile Supplier<byte[]> attachmentSource = () -> new byte[0];
   private volatile Consumer<byte[]> attachmentSink = _ -> {};
   private volatile boolean hasConfirmedTerm;
+  private volatile long appliedAtNanos = System.nanoTime();
   private final Object timesLock = new Object();
   private volatile TimedState current = new TimedState(GroupTransitions.INITIAL_STATE, 0, 0);
 
@@ -81,6 +82,11 @@ public final class AppliedState implements ReplicatedState {
 
   public TimedState getCurrent() {
     return current;
+  }
+
+  /** Returns the {@link System#nanoTime} at which this replica applied its last entry. */
+  public long getAppliedAtNanos() {
+    return appliedAtNanos;
   }
 
   /** Adopts a leader's times where they are earlier, if this replica is in that round and phase. */
@@ -109,6 +115,7 @@ public final class AppliedState implements ReplicatedState {
 
   @Override
   public byte[] apply(byte[] bytes) {
+    appliedAtNanos = System.nanoTime();
     try (var _ = work.startOperation(bytes.length)) {
       ByteString entry = ByteString.copyFrom(bytes);
       Command command = Rounds.parseCommitted(Command.parser(), entry);

@@ -1,25 +1,40 @@
 package org.nareva.aggregator.rounds;
 
+import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.nareva.aggregator.group.LocalReplica;
-import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.GrantPolicy;
+import org.nareva.aggregator.state.GrantPolicy.Decision;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.RegionalPolicy;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.client.RoundSubscription;
+import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Grant;
 import org.nareva.protocol.v1.GrantRequest;
+import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundDirective;
 
-/** A regional leader's handler of {@code RequestGrant}. Thread-safe. */
+/**
+ * A regional leader's answers to the grant requests in its sites' heartbeats. A request that cannot
+ * be granted waits here at no cost, until the leader loop has its answer. Thread-safe, and never
+ * blocks.
+ */
 final class GrantHandler {
   private record IssuedGrant(long round, long processId, long issuedAtNanos) {}
+
+  /** Every validity of {@code policy} counts from {@code createdAtNanos}. */
+  private record Snapshot(
+      Round round, GrantPolicy policy, long lastCommitNanos, long createdAtNanos) {}
 
   private final LocalReplica replica;
   private final ChildMonitor children;
@@ -28,6 +43,9 @@ final class GrantHandler {
 
   /** By site, in this term. */
   private final Map<String, IssuedGrant> lastGrants = new HashMap<>();
+
+  /** By site, the requests whose last answer was a retryable refusal. */
+  private final Map<String, GrantRequest> waitingRequests = new TreeMap<>();
 
   GrantHandler(
       LocalReplica replica,
@@ -40,46 +58,103 @@ final class GrantHandler {
     this.liveness = liveness;
   }
 
-  /** The commit also shows that a majority of the group's disks has just worked. */
-  Grant handleRequest(String siteId, GrantRequest request) throws InterruptedException {
-    long receivedAtNanos = System.nanoTime();
-    var _ = decideGrant(siteId, request);
-    Round round = replica.getRound();
-    // Under a roster that contradicts the spec, the reservation would be refused.
-    var _ = replica.getSpec(round.getSpec());
-    replica.commit(Commands.createGrant(Rounds.getChild(round, siteId), request));
-    long validityNanos = issueGrant(siteId, request) - receivedAtNanos;
-    return Grant.newBuilder()
-        .setValidityMillis(TimeUnit.NANOSECONDS.toMillis(validityNanos))
-        .build();
-  }
-
   synchronized void startTerm() {
     lastGrants.clear();
+    waitingRequests.clear();
   }
 
-  /** Returns the {@link System#nanoTime} at which the grant expires. */
-  private synchronized long issueGrant(String siteId, GrantRequest request) {
+  /** Returns an issuer that decides all its requests on the state at the first. */
+  RoundRole.GrantIssuer createIssuer() {
+    Supplier<Snapshot> snapshot = Suppliers.memoize(this::takeSnapshot);
+    return (siteId, request, receivedAtNanos) ->
+        answerRequest(snapshot.get(), siteId, request, receivedAtNanos);
+  }
+
+  /** Returns the commits that waiting requests need. One of them serves all renewals. */
+  synchronized Set<Action> decideCommits() {
+    Liveness sites = liveness.get();
+    waitingRequests
+        .entrySet()
+        .removeIf(
+            entry -> !sites.getReport(entry.getKey()).getGrantRequest().equals(entry.getValue()));
+    if (waitingRequests.isEmpty()) {
+      return Set.of();
+    }
+    subscription.get().signalNextDirective();
+    Snapshot snapshot = takeSnapshot();
+    Set<Action> actions = new HashSet<>();
+    for (var entry : waitingRequests.entrySet()) {
+      try {
+        if (decideGrant(snapshot, entry.getKey(), entry.getValue())
+            instanceof Decision.Uncommitted(var command, boolean isRenewal)) {
+          if (!isRenewal) {
+            actions.add(new Action.Propose(command));
+          } else if (actions.isEmpty()) {
+            actions.add(new Action.RenewGrant(command, snapshot.lastCommitNanos()));
+          }
+        }
+      } catch (RefusedException _) {
+        // The site gets the refusal from answerRequest.
+      }
+    }
+    return actions;
+  }
+
+  private synchronized Grant answerRequest(
+      Snapshot snapshot, String siteId, GrantRequest request, long receivedAtNanos) {
+    Grant.Builder answer = Grant.newBuilder().setRound(request.getRound());
+    try {
+      switch (decideGrant(snapshot, siteId, request)) {
+        case Decision.Granted(Duration validity) -> {
+          lastGrants.put(
+              siteId,
+              new IssuedGrant(request.getRound(), request.getProcessId(), System.nanoTime()));
+          long expiryNanos = snapshot.createdAtNanos() + validity.toNanos();
+          answer.setValidityMillis(TimeUnit.NANOSECONDS.toMillis(expiryNanos - receivedAtNanos));
+        }
+        case Decision.Uncommitted _ -> deny(answer, "the region has not committed it yet");
+        case Decision.Denied(String cause) -> deny(answer, cause);
+      }
+    } catch (RefusedException e) {
+      answer.setRefusal(e.getRefusal());
+    }
+    if (!RefusedException.isRetryable(answer.getRefusal())) {
+      waitingRequests.remove(siteId);
+    } else if (!request.equals(waitingRequests.put(siteId, request))) {
+      replica.applied.stateChanged.raise();
+    }
+    return answer.build();
+  }
+
+  private static void deny(Grant.Builder answer, String cause) {
+    answer.setRefusal(
+        RefusedException.createRefusal(Reason.ROUND_NOT_READY, "no grant, because " + cause));
+  }
+
+  private Decision decideGrant(Snapshot snapshot, String siteId, GrantRequest request) {
+    Round round = snapshot.round();
+    Decision decision =
+        snapshot.policy().decideGrant(siteId, request, getOtherGrantAge(round, siteId, request));
+    if (!(decision instanceof Decision.Denied)) {
+      // Under a roster that contradicts the spec, the reservation would be refused.
+      var _ = replica.getSpec(round.getSpec());
+    }
+    return decision;
+  }
+
+  private Snapshot takeSnapshot() {
     long nowNanos = System.nanoTime();
-    Duration validity = decideGrant(siteId, request);
-    lastGrants.put(siteId, new IssuedGrant(request.getRound(), request.getProcessId(), nowNanos));
-    return nowNanos + validity.toNanos();
-  }
-
-  private synchronized Duration decideGrant(String siteId, GrantRequest request) {
+    long lastCommitNanos = replica.applied.getAppliedAtNanos();
     Round round = replica.getRound();
     RoundDirective directive = subscription.get().getDirective();
     boolean isCurrent =
         directive.getRound() == round.getNumber()
             && RegionalPolicy.mayOfferSpec(round, subscription.get().getView());
-    return GrantPolicy.decideGrant(
-        round,
-        siteId,
-        request,
+    var inputs =
         new GrantPolicy.Inputs(
             isCurrent
                 ? Duration.ofMillis(directive.getLeaseMillis())
-                    .minusNanos(System.nanoTime() - directive.getReportSentAtNanos())
+                    .minusNanos(nowNanos - directive.getReportSentAtNanos())
                 : Duration.ZERO,
             isCurrent && !directive.getDenial().isEmpty()
                 ? directive.getDenial()
@@ -87,15 +162,16 @@ final class GrantHandler {
             replica.home.isStorageUnavailable || replica.work.hasOverdueOperation(),
             liveness.get(),
             children.getContactAges(),
-            getOtherGrantAge(round, siteId, request)));
+            Duration.ofNanos(nowNanos - lastCommitNanos));
+    return new Snapshot(round, new GrantPolicy(round, inputs), lastCommitNanos, nowNanos);
   }
 
   /** A previous leader may have renewed a committed grant just now. */
   private Duration getOtherGrantAge(Round round, String siteId, GrantRequest request) {
     Rounds.requireCollecting(round, request.getRound());
-    long granteeId = Rounds.getChild(round, siteId).getGranteeId();
     IssuedGrant last = lastGrants.get(siteId);
     if (last == null || last.round() != round.getNumber()) {
+      long granteeId = Rounds.getChild(round, siteId).getGranteeId();
       last = new IssuedGrant(round.getNumber(), granteeId, System.nanoTime());
       lastGrants.put(siteId, last);
     }

@@ -125,9 +125,6 @@ public class RegionalRounds implements RoundRole {
   @Override
   public void bindMethods(MethodBinder binder, Authorizer authorizer) {
     binder.bindUnary(
-        AggregatorGrpc.getRequestGrantMethod(),
-        request -> grants.handleRequest(requireSite(authorizer), request));
-    binder.bindUnary(
         AggregatorGrpc.getGetSpendMethod(),
         request -> getSpend(requireSite(authorizer), request.getNonce()));
   }
@@ -152,6 +149,11 @@ public class RegionalRounds implements RoundRole {
           Reason.ROUND_NOT_READY, "this group has not adopted " + site.group());
     }
     return site.id();
+  }
+
+  @Override
+  public Optional<GrantIssuer> createGrantIssuer() {
+    return Optional.of(grants.createIssuer());
   }
 
   @Override
@@ -301,6 +303,7 @@ public class RegionalRounds implements RoundRole {
         Sets.union(
             RegionalPolicy.decide(round, inputs),
             LostReceipts.decideActions(timed.state(), liveness));
+    actions = Sets.union(actions, grants.decideCommits());
     actions = Sets.union(actions, trial.<Set<Action>>map(Set::of).orElse(Set.of()));
     if (replica.home.isStorageUnavailable || trial.isPresent()) {
       // The national tier does not await a region that has withdrawn before its opening.
@@ -313,6 +316,7 @@ public class RegionalRounds implements RoundRole {
   public void perform(Action action) throws IOException, InterruptedException {
     switch ((Action.Regional) action) {
       case Action.FetchModelAndOpen fetch -> fetchModelAndOpen(fetch);
+      case Action.RenewGrant renewal -> replica.commit(renewal.command());
       case Action.CheckReceipts check -> checkReceipts(check);
       case Action.ForwardShares forwarding ->
           new ShareForwarder(replica, national, forwarding.round()).run();

@@ -1,5 +1,7 @@
 package org.nareva.aggregator.rounds;
 
+import org.nareva.protocol.v1.GrantRequest;
+import org.nareva.protocol.v1.Grant;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +34,12 @@ import org.nareva.protocol.v1.ShareBundle;
  * shared.
  */
 public interface RoundRole {
+  /** Answers a site's request, with a validity that counts from {@code receivedAtNanos}. */
+  @FunctionalInterface
+  interface GrantIssuer {
+    Grant answerRequest(String siteId, GrantRequest request, long receivedAtNanos);
+  }
+
   /** Binds the methods of the {@code Aggregator} service that differ between the tiers. */
   void bindMethods(MethodBinder binder, Authorizer authorizer);
 
@@ -80,6 +88,11 @@ public interface RoundRole {
    */
   default Optional<Function<String, RoundDirective>> createDirectives(
       Map<String, Duration> contactAges, long nowNanos) {
+    return Optional.empty();
+  }
+
+  /** Returns a region's issuer for the requests of one instant. */
+  default Optional<GrantIssuer> createGrantIssuer() {
     return Optional.empty();
   }
 

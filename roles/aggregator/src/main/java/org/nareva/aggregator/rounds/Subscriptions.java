@@ -1,5 +1,7 @@
 package org.nareva.aggregator.rounds;
 
+import org.nareva.protocol.v1.GrantRequest;
+import org.nareva.protocol.v1.Grant;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
@@ -76,6 +78,7 @@ public final class Subscriptions {
     Optional<SignedVersion> announcement = RegionalRecords.findAnnouncement(timed.state());
     long rosterVersion = replica.getRoster().getVersion();
     Directives directives = createDirectives();
+    Optional<RoundRole.GrantIssuer> issuer = role.createGrantIssuer();
     for (Stream stream : streams.values()) {
       if (stream.rosterVersion != rosterVersion
           || clock.hasElapsed(stream.openedAtNanos, MAX_STREAM_AGE)) {
@@ -84,6 +87,7 @@ public final class Subscriptions {
       } else if (view.isPresent()) {
         stream.sendView(view.get(), timed);
         stream.sendChangedDirective(directives);
+        stream.sendAwaitedGrant(issuer);
         announcement.ifPresent(stream::announceVersion);
       }
     }
@@ -140,6 +144,9 @@ public final class Subscriptions {
     /** The last directive that was sent, or null before the child's first report. */
     private @Nullable RoundDirective sentDirective;
 
+    /** The request of the latest report, until an acknowledgement has granted or ended it. */
+    private @Nullable GrantRequest openRequest;
+
     private long reportSentAtNanos;
     private long reportReceivedAtNanos;
 
@@ -163,8 +170,28 @@ public final class Subscriptions {
         }
         reportSentAtNanos = report.getSentAtNanos();
         reportReceivedAtNanos = System.nanoTime();
-        sendAcknowledgement(selectDirective(createDirectives()));
+        openRequest = report.hasGrantRequest() ? report.getGrantRequest() : null;
+        sendAcknowledgement(
+            selectDirective(createDirectives()), answerOpenRequest(role.createGrantIssuer()));
       }
+    }
+
+    /** Saves a site the wait for its next heartbeat. */
+    synchronized void sendAwaitedGrant(Optional<RoundRole.GrantIssuer> issuer) {
+      Optional<Grant> answer = answerOpenRequest(issuer);
+      if (answer.isPresent() && openRequest == null) {
+        sendAcknowledgement(Optional.empty(), answer);
+      }
+    }
+
+    private Optional<Grant> answerOpenRequest(Optional<RoundRole.GrantIssuer> issuer) {
+      GrantRequest request = openRequest;
+      if (request == null || issuer.isEmpty() || ended || !response.isReady()) {
+        return Optional.empty();
+      }
+      Grant answer = issuer.get().answerRequest(childId, request, reportReceivedAtNanos);
+      openRequest = RefusedException.isRetryable(answer.getRefusal()) ? request : null;
+      return Optional.of(answer.toBuilder().setReportSentAtNanos(reportSentAtNanos).build());
     }
 
     /** Saves a region the wait for its next heartbeat. */
@@ -172,14 +199,14 @@ public final class Subscriptions {
       RoundDirective sent = sentDirective;
       Optional<RoundDirective> next = selectDirective(directives);
       if (sent != null && !ended && !role.createNotice(member).equals(sentNotice)) {
-        sendAcknowledgement(next);
+        sendAcknowledgement(next, Optional.empty());
       } else if (sent != null
           && !ended
           && next.isPresent()
           && (next.get().getSealRule() != sent.getSealRule()
               || next.get().getRound() != sent.getRound()
               || !next.get().getDenial().equals(sent.getDenial()))) {
-        sendAcknowledgement(next);
+        sendAcknowledgement(next, Optional.empty());
       }
     }
 
@@ -208,7 +235,7 @@ public final class Subscriptions {
                       .build());
     }
 
-    private void sendAcknowledgement(Optional<RoundDirective> directive) {
+    private void sendAcknowledgement(Optional<RoundDirective> directive, Optional<Grant> grant) {
       if (!response.isReady()) {
         return;
       }
@@ -220,6 +247,7 @@ public final class Subscriptions {
               .setAgeRound(ageRound)
               .setAgeMillis(getRoundAgeMillis());
       directive.ifPresent(view::setDirective);
+      grant.ifPresent(view::setGrant);
       sentNotice = role.createNotice(member);
       if (!sentNotice.equals(HostNotice.getDefaultInstance())) {
         view.setNotice(sentNotice);

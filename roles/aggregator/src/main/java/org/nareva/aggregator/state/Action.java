@@ -27,6 +27,9 @@ public sealed interface Action {
   /** Downloads the national round's model, then commits {@link RegionalPolicy#createOpening}. */
   record FetchModelAndOpen(long round, BlobRef model) implements Regional {}
 
+  /** Commits a grant again, to show that the disks have worked since {@code lastCommitNanos}. */
+  record RenewGrant(Command command, long lastCommitNanos) implements Regional {}
+
   /** Keeps sending the accepted sites' key shares ahead of the summary. Changes no state. */
   record ForwardShares(long round) implements Regional {}
 

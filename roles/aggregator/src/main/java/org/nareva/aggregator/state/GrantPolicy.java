@@ -1,5 +1,7 @@
 package org.nareva.aggregator.state;
 
+import org.nareva.aggregator.v1.Command;
+import java.util.Collections;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,7 +42,7 @@ public final class GrantPolicy {
    * @param lease the remaining part of the national lease for the round
    * @param denial why {@code lease} may not be positive
    * @param contactAges the time since each child's last message
-   * @param otherGrantAge the time since another process of the site may last have had a grant
+   * @param commitAge the time since the last commit, which showed that a majority's disks work
    */
   public record Inputs(
       Duration lease,
@@ -48,27 +50,30 @@ public final class GrantPolicy {
       boolean hasBlockedDisk,
       Liveness liveness,
       Map<String, Duration> contactAges,
-      Duration otherGrantAge) {}
+      Duration commitAge) {}
 
-  private GrantPolicy() {}
+  /** The answer to one site's request. */
+  public sealed interface Decision {
+    /** The site may pay within {@code validity}. */
+    record Granted(Duration validity) implements Decision {}
 
-  /**
-   * Returns the remaining time within which the site may pay, once it is the committed grantee.
-   *
-   * @throws RefusedException ROUND_NOT_READY if the site should ask again
-   */
-  public static Duration decideGrant(
-      Round round, String siteId, GrantRequest request, Inputs inputs) {
-    Child requester = requireGrantable(round, siteId, request);
-    if (inputs.otherGrantAge().compareTo(REASSIGNMENT_DELAY) < 0) {
-      throw createDenial("another process of " + requester.getId() + " has the grant");
-    }
-    if (inputs.hasBlockedDisk()) {
-      throw createDenial("the region's disks are hung, full or failing");
-    }
-    if (!inputs.lease().isPositive()) {
-      throw createDenial(inputs.denial());
-    }
+    /** Only the commit of {@code command}, or of any command for a renewal, is missing. */
+    record Uncommitted(Command command, boolean isRenewal) implements Decision {}
+
+    /** The site may get a grant later. */
+    record Denied(String cause) implements Decision {}
+  }
+
+  private final Round round;
+  private final Inputs inputs;
+
+  /** How long 8 sites are still known to be able to deliver. */
+  private final Duration siteValidity;
+
+  /** Does the work that all requests at one instant share. */
+  public GrantPolicy(Round round, Inputs inputs) {
+    this.round = round;
+    this.inputs = inputs;
     boolean needsPayloads = round.getWastedRounds().getCount() > 0;
     Map<String, Integer> siteCounts = new HashMap<>();
     for (Child site : round.getChildrenList()) {
@@ -77,15 +82,39 @@ public final class GrantPolicy {
         siteCounts.put(site.getId(), 1);
       }
     }
-    Duration validity =
+    siteValidity =
         computeValidity(
             Roster.MIN_REGION_SITES - Rounds.countAcceptedSites(round),
             siteCounts,
             inputs.contactAges());
-    if (!validity.isPositive()) {
-      throw createDenial("fewer than 8 sites of the region can deliver now");
+  }
+
+  /**
+   * Decides one site's request.
+   *
+   * @param otherGrantAge the time since another process of the site may last have had a grant
+   * @throws RefusedException if the round is not collecting, or the site cannot pay in it any more
+   */
+  public Decision decideGrant(String siteId, GrantRequest request, Duration otherGrantAge) {
+    Child site = requireGrantable(round, siteId, request);
+    if (otherGrantAge.compareTo(REASSIGNMENT_DELAY) < 0) {
+      return new Decision.Denied("another process of " + siteId + " has the grant");
     }
-    return Comparators.min(validity, inputs.lease());
+    if (inputs.hasBlockedDisk()) {
+      return new Decision.Denied("the region's disks are hung, full or failing");
+    }
+    if (!inputs.lease().isPositive()) {
+      return new Decision.Denied(inputs.denial());
+    }
+    if (!siteValidity.isPositive()) {
+      return new Decision.Denied("fewer than 8 sites of the region can deliver now");
+    }
+    boolean isGrantee = site.getGranteeId() == request.getProcessId();
+    Duration commitValidity = MAX_EVIDENCE_AGE.minus(inputs.commitAge());
+    return isGrantee && commitValidity.isPositive()
+        ? new Decision.Granted(
+            Collections.min(List.of(inputs.lease(), siteValidity, commitValidity)))
+        : new Decision.Uncommitted(Commands.createGrant(site, request), isGrantee);
   }
 
   /**
@@ -183,9 +212,5 @@ public final class GrantPolicy {
 
   private static boolean hasPayload(Round round, Child site, Liveness liveness) {
     return site.hasOffer() || liveness.getReport(site.getId()).getBuiltRound() == round.getNumber();
-  }
-
-  private static RefusedException createDenial(String cause) {
-    return new RefusedException(Reason.ROUND_NOT_READY, "no grant, because " + cause);
   }
 }

@@ -3,6 +3,8 @@ package org.nareva.aggregator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.state.GrantPolicy.Decision;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,6 +26,7 @@ class GrantPolicyTest {
   private final Map<String, Duration> contactAges = new HashMap<>();
   private Duration lease = GrantPolicy.MAX_EVIDENCE_AGE;
   private Duration otherGrantAge = Duration.ofDays(1);
+  private Duration commitAge = Duration.ZERO;
   private boolean hasBlockedDisk;
 
   @BeforeEach
@@ -50,13 +53,28 @@ class GrantPolicyTest {
   @Test
   void grantEndsWithTheLeaseOrTheEighthSitesEvidence() {
     lease = Duration.ofMillis(900);
-    assertThat(decideGrant()).isEqualTo(lease);
+    assertThat(obtainGrant()).isEqualTo(lease);
 
     contactAges.put("c7", Duration.ofMillis(1500));
-    assertThat(decideGrant()).isEqualTo(Duration.ofMillis(300));
+    assertThat(obtainGrant()).isEqualTo(Duration.ofMillis(300));
 
     contactAges.put("c7", GrantPolicy.MAX_EVIDENCE_AGE);
-    assertRefused(Reason.ROUND_NOT_READY);
+    assertDenied();
+  }
+
+  @Test
+  void firstGrantNeedsItsOwnCommitAndARenewalAnyRecentOne() {
+    Command command = Commands.createGrant(region.getRound().getChildren(0), createRequest(1));
+    assertThat(decideGrant()).isEqualTo(new Decision.Uncommitted(command, /* isRenewal= */ false));
+
+    region.apply(command.toBuilder());
+    commitAge = Duration.ofMillis(1500);
+    assertThat(decideGrant()).isEqualTo(new Decision.Granted(Duration.ofMillis(300)));
+
+    commitAge = GrantPolicy.MAX_EVIDENCE_AGE;
+    assertThat(decideGrant())
+        .isInstanceOfSatisfying(
+            Decision.Uncommitted.class, decision -> assertThat(decision.isRenewal()).isTrue());
   }
 
   @Test
@@ -65,28 +83,28 @@ class GrantPolicyTest {
     reports.remove("c7");
     contactAges.remove("c7");
 
-    assertThat(decideGrant()).isPositive();
+    assertThat(obtainGrant()).isPositive();
   }
 
   @Test
   void declineCountsBeforeItIsCommitted() {
     reports.put("c7", ChildReport.newBuilder().setFinishedRound(1).build());
 
-    assertRefused(Reason.ROUND_NOT_READY);
+    assertDenied();
   }
 
   @Test
   void expiredLeaseGivesNoGrant() {
     lease = Duration.ZERO;
 
-    assertRefused(Reason.ROUND_NOT_READY);
+    assertDenied();
   }
 
   @Test
   void blockedDiskGivesNoGrant() {
     hasBlockedDisk = true;
 
-    assertRefused(Reason.ROUND_NOT_READY);
+    assertDenied();
   }
 
   @Test
@@ -108,10 +126,10 @@ class GrantPolicyTest {
   @Test
   void restartedProcessGetsAnUnusedGrantOnceItHasLongExpired() {
     otherGrantAge = GrantPolicy.MAX_EVIDENCE_AGE;
-    assertRefused(Reason.ROUND_NOT_READY);
+    assertDenied();
 
     otherGrantAge = Duration.ofSeconds(4);
-    assertThat(decideGrant()).isPositive();
+    assertThat(obtainGrant()).isPositive();
 
     region.deliver(0, 1);
     assertRefused(Reason.CONFLICTING_HEADER);
@@ -123,11 +141,11 @@ class GrantPolicyTest {
     openRound();
     reports.replaceAll(
         (id, report) -> report.toBuilder().setBuiltRound(id.equals("c7") ? 1 : 2).build());
-    assertRefused(Reason.ROUND_NOT_READY);
+    assertDenied();
 
     reports.put("c7", ChildReport.newBuilder().setBuiltRound(2).build());
 
-    assertThat(decideGrant()).isPositive();
+    assertThat(obtainGrant()).isPositive();
   }
 
   @Test
@@ -180,12 +198,22 @@ class GrantPolicyTest {
         .isEqualTo(expected);
   }
 
-  private Duration decideGrant() {
+  private void assertDenied() {
+    assertThat(decideGrant()).isInstanceOf(Decision.Denied.class);
+  }
+
+  /** Commits the grant if that is missing, and returns its validity. */
+  private Duration obtainGrant() {
+    if (decideGrant() instanceof Decision.Uncommitted uncommitted) {
+      region.apply(uncommitted.command().toBuilder());
+    }
+    return ((Decision.Granted) decideGrant()).validity();
+  }
+
+  private Decision decideGrant() {
     var liveness = new Liveness(reports, Set.of(), Set.of());
-    return GrantPolicy.decideGrant(
-        region.getRound(),
-        "c0",
-        createRequest(1),
-        new GrantPolicy.Inputs(lease, "", hasBlockedDisk, liveness, contactAges, otherGrantAge));
+    var inputs = new GrantPolicy.Inputs(lease, "", hasBlockedDisk, liveness, contactAges, commitAge);
+    return new GrantPolicy(region.getRound(), inputs)
+        .decideGrant("c0", createRequest(1), otherGrantAge);
   }
 }

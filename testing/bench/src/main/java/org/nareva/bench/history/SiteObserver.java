@@ -171,8 +171,6 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
         HeaderInfo header = Documents.parseHeader(call.header);
         recorder.append(new OfferSent(site, offer.getRound(), header, isInLedger(call.header)));
       }
-    } else if (request instanceof GrantRequest grant) {
-      call.round = grant.getRound();
     } else if (request instanceof UploadChunk chunk) {
       if (!call.uploading) {
         startUpload(call, chunk);
@@ -222,6 +220,9 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   private synchronized void recordResponse(ObservedCall<?, ?> call, Object response)
       throws IOException {
     if (response instanceof RoundView view) {
+      if (view.getGrant().getValidityMillis() > 0) {
+        recordGrant(view.getGrant());
+      }
       if (view.getAssignment().getNumber() > assignment) {
         assignment = view.getAssignment().getNumber();
         recorder.append(new RegionMoved(site, view.getRound(), assignment));
@@ -237,17 +238,19 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
       if (reservation.hasReceipt()) {
         recordReceipt(reservation.getReceipt());
       }
-    } else if (response instanceof Grant) {
-      if (grantedRound != call.round) {
-        grantArrivalMillis.clear();
-      }
-      grantedRound = call.round;
-      grantArrivalMillis.add(System.currentTimeMillis());
     } else if (response instanceof TrialReply) {
       hasPassedTrial = true;
     } else if (response instanceof Receipt receipt) {
       recordReceipt(receipt);
     }
+  }
+
+  private void recordGrant(Grant grant) {
+    if (grantedRound != grant.getRound()) {
+      grantArrivalMillis.clear();
+    }
+    grantedRound = grant.getRound();
+    grantArrivalMillis.add(System.currentTimeMillis());
   }
 
   private void recordReceipt(Receipt receipt) {

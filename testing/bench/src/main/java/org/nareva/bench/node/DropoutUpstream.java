@@ -98,11 +98,6 @@ final class DropoutUpstream implements Upstream {
   }
 
   @Override
-  public long requestGrant(GrantRequest request) throws InterruptedException {
-    return delegate.requestGrant(request);
-  }
-
-  @Override
   public boolean uploadTrial(long size, Duration timeout) throws InterruptedException {
     return delegate.uploadTrial(size, timeout);
   }

@@ -166,9 +166,11 @@ final class MockSite implements AutoCloseable {
     observer.accept(new SiteEvent.ReleaseDrawn(round.number()));
     if (scenario != Scenario.PAYMENT_WITHOUT_GRANT) {
       call(
-          AggregatorGrpc.getRequestGrantMethod(),
-          List.of(GrantRequest.newBuilder().setRound(round.number()).build()),
-          Grant.getDefaultInstance());
+          AggregatorGrpc.getSubscribeMethod(),
+          List.of(),
+          RoundView.newBuilder()
+              .setGrant(Grant.newBuilder().setRound(round.number()).setValidityMillis(1800))
+              .build());
     }
     paymentTime = Instant.now().plusSeconds(scenario == Scenario.PAYMENT_AFTER_EXPIRY ? 2 : 0);
     ByteString payload = vector.concat(createTrailer(scenario, update));
