@@ -135,10 +135,8 @@ public final class SiteHeader {
         header.getSiteId());
   }
 
-  /** Applies every check of {@link #verifyRegion} except the signatures. */
-  static List<Header> parseRegion(
-      String regionId, List<Signed> documents, RoundSpec spec, Roster roster) {
-    List<Header> headers = parseDistinct(documents, spec, roster);
+  /** Refuses a header whose site is not in the region. */
+  public static void requireRegion(String regionId, List<Header> headers, Roster roster) {
     for (Header header : headers) {
       if (!getSite(header, roster).group().equals(regionId)) {
         throw new RefusedException(
@@ -146,6 +144,13 @@ public final class SiteHeader {
             header.getSiteId() + " is not in region " + Documents.quote(regionId));
       }
     }
+  }
+
+  /** Applies every check of {@link #verifyRegion} except the signatures. */
+  static List<Header> parseRegion(
+      String regionId, List<Signed> documents, RoundSpec spec, Roster roster) {
+    List<Header> headers = parseDistinct(documents, spec, roster);
+    requireRegion(regionId, headers, roster);
     require(
         headers.size() >= Roster.MIN_REGION_SITES,
         Reason.REGION_TOO_SMALL,

@@ -43,7 +43,12 @@ final class AssignmentSearch implements AutoCloseable {
   private final BiConsumer<Long, Assignment> listener;
   private final Thread thread;
   private volatile long answeredAtNanos = System.nanoTime();
-  private volatile long reportIntervalNanos;
+
+  /** When the first report after the last answer was sent, or else when it is due. */
+  private volatile long awaitedReportNanos = answeredAtNanos;
+
+  private long nextReportNanos = answeredAtNanos;
+  private boolean isAnswered = true;
   private volatile boolean isDetached;
 
   /** {@code listener} receives each answer's round and assignment, on any thread. */
@@ -61,11 +66,18 @@ final class AssignmentSearch implements AutoCloseable {
   }
 
   void recordReport(ChildReport report) {
-    reportIntervalNanos = TimeUnit.MILLISECONDS.toNanos(report.getIntervalMillis());
+    long nowNanos = System.nanoTime();
+    nextReportNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(report.getIntervalMillis());
+    if (isAnswered) {
+      isAnswered = false;
+      awaitedReportNanos = nowNanos;
+    }
   }
 
   void recordView(RoundView view) {
     answeredAtNanos = System.nanoTime();
+    awaitedReportNanos = nextReportNanos;
+    isAnswered = true;
     if (view.getRound() == 0) {
       isDetached = view.getNotice().getIsDetached();
       if (isDetached) {
@@ -81,11 +93,12 @@ final class AssignmentSearch implements AutoCloseable {
 
   /** Returns the time until the search is due, which is not positive while it is. */
   private long getRemainingNanos() {
-    long timeoutNanos =
-        Math.max(
-            Schedule.SEARCH_DELAY.toNanos(),
-            reportIntervalNanos + ACKNOWLEDGEMENT_TIMEOUT.toNanos());
-    return isDetached ? 0 : timeoutNanos - (System.nanoTime() - answeredAtNanos);
+    long nowNanos = System.nanoTime();
+    return isDetached
+        ? 0
+        : Math.max(
+            answeredAtNanos + Schedule.SEARCH_DELAY.toNanos() - nowNanos,
+            awaitedReportNanos + ACKNOWLEDGEMENT_TIMEOUT.toNanos() - nowNanos);
   }
 
   private void run() {

@@ -42,6 +42,12 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
   /** A busy leader often takes longer than a probe interval; a silent one is replaced after 1 s. */
   static final Duration MIN_PROBE_DELAY = Duration.ofMillis(700);
 
+  /**
+   * A replica that keeps its connection alive refuses the call itself once it is deposed, and is
+   * probably only overloaded. The probes for its successor start after this wait, which doubles.
+   */
+  private static final Duration RESPONSIVE_PROBE_DELAY = Duration.ofSeconds(3);
+
   private static final Duration MIN_CHECK_INTERVAL = Duration.ofMillis(110);
   private static final int BUFFERED_RESPONSE_COUNT = 2;
 
@@ -150,6 +156,7 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
                 || (tracker.hasSuccessor(target.replica(), target.term())
                     && System.nanoTime() - startNanos >= target.successorGrace().toNanos());
     Duration timeout = MIN_PROBE_DELAY;
+    Duration nextProbeTime = RESPONSIVE_PROBE_DELAY;
     while (true) {
       tracker.waitUntil(() -> condition.getAsBoolean() || isSuperseded.getAsBoolean(), timeout);
       if (condition.getAsBoolean()) {
@@ -164,7 +171,12 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
             .withDescription("no progress for " + target.stallTimeout().toMillis() + " ms")
             .asException();
       }
-      tracker.probeForSuccessor(waitTime);
+      if (target.replica().relay() != null
+          || target.replica().isUnresponsive()
+          || waitTime.compareTo(nextProbeTime) >= 0) {
+        tracker.probeForSuccessor(waitTime);
+        nextProbeTime = waitTime.plus(Comparators.max(waitTime, RESPONSIVE_PROBE_DELAY));
+      }
       timeout = computeCheckInterval(waitTime);
     }
   }

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.copies;
 
+import java.util.Collections;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -48,6 +49,8 @@ public final class RegionUpdates {
   /** After each such interval without a complete copy, further regions are asked. */
   private static final Duration COPY_TIMEOUT = Duration.ofSeconds(10);
 
+  private static final int SAMPLE_SPARE_COUNT = 3;
+  private static final Duration SAMPLE_TIMEOUT = Duration.ofMillis(500);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration MIN_REFRESH_INTERVAL = Duration.ofSeconds(5);
 
@@ -75,11 +78,20 @@ public final class RegionUpdates {
     return Set.copyOf(conflictingIds);
   }
 
+  /** A random sample is asked first, since there may be hundreds of regions. */
   public boolean reachesRegions(int count, Duration timeout) throws InterruptedException {
+    List<String> regionIds = new ArrayList<>(replica.getRoster().getRegionIds());
+    Collections.shuffle(regionIds);
+    int sampleSize = count + SAMPLE_SPARE_COUNT;
+    return (regionIds.size() > 2 * sampleSize
+            && reachesLeaders(regionIds.subList(0, sampleSize), count, SAMPLE_TIMEOUT))
+        || reachesLeaders(regionIds, count, timeout);
+  }
+
+  private boolean reachesLeaders(List<String> regionIds, int count, Duration timeout)
+      throws InterruptedException {
     return Futures.awaitSuccesses(
-        replica.getRoster().getRegionIds(),
-        count,
-        id -> regions.getClient(id).reachesLeader(timeout));
+        regionIds, count, id -> regions.getClient(id).reachesLeader(timeout));
   }
 
   /**
@@ -193,7 +205,7 @@ public final class RegionUpdates {
           regionId,
           state.getVersionsList().subList(0, (int) ServedVersions.getCount(Tier.NATIONAL, state)));
       interval =
-          replica.applied.stateChanged.waitUntil(
+          replica.applied.viewChanged.waitUntil(
                   () -> !replica.getState().getRecovery().getServed().getHead().equals(sent),
                   interval)
               ? MIN_REFRESH_INTERVAL

@@ -48,7 +48,7 @@ public final class AppliedState implements ReplicatedState {
   /** Raised by every command and leadership change. */
   public final Signal stateChanged = new Signal();
 
-  /** Raised only when the round, its phase, the rosters or the leadership changes. */
+  /** Raised only when the round, its phase, the rosters, the served head or the leader changes. */
   public final Signal viewChanged = new Signal();
 
   /** The input files that this leader has stored for the version that it is about to commit. */
@@ -303,6 +303,7 @@ public final class AppliedState implements ReplicatedState {
     stateChanged.raise();
     if (newPhase
         || next.getRostersCount() != knownRosterCount
+        || !next.getRecovery().getServed().equals(previous.state().getRecovery().getServed())
         || !listPhases(next).equals(listPhases(previous.state()))) {
       viewChanged.raise();
     }

@@ -53,9 +53,8 @@ final class CommandBatcher {
     List<Integer> resultIndexes = new ArrayList<>();
     long nowMillis = System.currentTimeMillis();
     for (Proposal proposal : proposals) {
-      appendCommand(
-          envelope, proposal.command().toBuilder().setProposedAtMillis(nowMillis).build());
-      resultIndexes.add(envelope.getBatchCount() - 1);
+      Command stamped = proposal.command().toBuilder().setProposedAtMillis(nowMillis).build();
+      resultIndexes.add(appendCommand(envelope, stamped));
       payloads.addAll(proposal.payloads());
     }
     byte[] result =
@@ -64,19 +63,22 @@ final class CommandBatcher {
     return Lists.transform(resultIndexes, results::getResults);
   }
 
-  /** Merges consecutive headers of one round, since each command copies the map of all headers. */
-  private static void appendCommand(Command.Builder envelope, Command command) {
-    int lastIndex = envelope.getBatchCount() - 1;
-    CommandOrBuilder last = lastIndex < 0 ? envelope : envelope.getBatchOrBuilder(lastIndex);
-    if (command.hasRecordHeaders()
-        && last.hasRecordHeaders()
-        && last.getRound() == command.getRound()) {
-      envelope
-          .getBatchBuilder(lastIndex)
-          .getRecordHeadersBuilder()
-          .addAllHeaders(command.getRecordHeaders().getHeadersList());
-    } else {
-      envelope.addBatch(command);
+  /**
+   * Returns the index of the command that holds {@code command}. The headers of one round are
+   * merged, since each command copies the map of all headers. All proposals are concurrent, so any
+   * order is valid.
+   */
+  private static int appendCommand(Command.Builder envelope, Command command) {
+    for (int index = 0; command.hasRecordHeaders() && index < envelope.getBatchCount(); index++) {
+      CommandOrBuilder earlier = envelope.getBatchOrBuilder(index);
+      if (earlier.hasRecordHeaders() && earlier.getRound() == command.getRound()) {
+        envelope
+            .getBatchBuilder(index)
+            .getRecordHeadersBuilder()
+            .addAllHeaders(command.getRecordHeaders().getHeadersList());
+        return index;
+      }
     }
+    return envelope.addBatch(command).getBatchCount() - 1;
   }
 }

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.rounds;
 
+import java.util.concurrent.TimeUnit;
 import java.time.Duration;
 import java.util.Set;
 import org.nareva.aggregator.AggregatorEvent;
@@ -18,6 +19,11 @@ public final class LeaderLoop implements AutoCloseable {
 
   /** A later wake-up means that this process was paused and could not hear children. */
   private static final Duration STALL_THRESHOLD = Duration.ofSeconds(1);
+
+  /** Bounds the loop's share of a core at a fifth, since events arrive faster with each child. */
+  private static final int PAUSE_FACTOR = 4;
+
+  private static final long MAX_PAUSE_NANOS = Duration.ofMillis(50).toNanos();
 
   private final LocalReplica replica;
   private final Aggregation own;
@@ -78,6 +84,8 @@ public final class LeaderLoop implements AutoCloseable {
           continue;
         }
         Duration timeout = clock.getTimeToDeadline();
+        long evaluationNanos = System.nanoTime() - clock.getNowNanos();
+        TimeUnit.NANOSECONDS.sleep(Math.min(PAUSE_FACTOR * evaluationNanos, MAX_PAUSE_NANOS));
         change.await(timeout.minusNanos(System.nanoTime() - clock.getNowNanos()));
         Duration stall = Duration.ofNanos(System.nanoTime() - clock.getNowNanos()).minus(timeout);
         if (stall.compareTo(STALL_THRESHOLD) > 0) {

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.rounds;
 
+import org.nareva.aggregator.state.HeartbeatPacing;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -94,6 +95,9 @@ public class RegionalRounds implements RoundRole {
   private volatile Liveness liveness = new Liveness(Map.of(), Set.of(), Set.of());
 
   private volatile HostNotice notice = HostNotice.getDefaultInstance();
+
+  /** Only the leader loop uses it. */
+  private ChildReport lastReport = ChildReport.getDefaultInstance();
 
   /** The last wasted round after which this replica has passed a trial upload. */
   private volatile long passedTrialRound;
@@ -288,10 +292,9 @@ public class RegionalRounds implements RoundRole {
             .filter(_ -> !Rounds.isInProgress(round));
     boolean canOpen =
         openingFailureCount.get() < OPENING_FAILURE_LIMIT && !hasBlockedDisk && trial.isEmpty();
-    subscription.updateReport(
-        _ ->
-            (canOpen ? report : RegionalPolicy.withdrawCheckIn(report))
-                .toBuilder().setHasBlockedDisk(hasBlockedDisk).setHasWithdrawn(!canOpen));
+    sendReport(
+        (canOpen ? report : RegionalPolicy.withdrawCheckIn(report))
+            .toBuilder().setHasBlockedDisk(hasBlockedDisk).setHasWithdrawn(!canOpen).build());
     // A group that cannot commit a move still has to send its sites away.
     boolean isDetached =
         clock.hasElapsed(subscription.getAnsweredAtNanos(), Schedule.SEARCH_DELAY)
@@ -332,6 +335,15 @@ public class RegionalRounds implements RoundRole {
   public void close() {
     otherHosts.close();
     national.close();
+  }
+
+  private void sendReport(ChildReport report) {
+    if (HeartbeatPacing.isUrgent(lastReport, report)) {
+      subscription.updateReport(_ -> report.toBuilder());
+    } else {
+      subscription.updateNextHeartbeat(_ -> report.toBuilder());
+    }
+    lastReport = report;
   }
 
   private RegionalPolicy.Inputs getInputs() {

@@ -82,7 +82,7 @@ public final class AssignmentPolicy {
     for (Child region : round.getChildrenList()) {
       // An ended round may list a region that the roster has removed since.
       if (AssignmentTransitions.isMovable(round, region)
-          && inputs.roster().getRegionIds().contains(region.getId())) {
+          && !inputs.roster().getHostIds(region.getId()).isEmpty()) {
         policy
             .selectTarget(region)
             .ifPresent(groupId -> moves.add(policy.createMove(region, groupId)));

@@ -1,12 +1,13 @@
 package org.nareva.aggregator.state;
 
+import org.nareva.protocol.v1.ChildReport;
 import java.time.Duration;
 
 /**
  * Bounds the rate of heartbeats that a region receives, whatever its size. The exact time of a
  * dropout matters only in a short round, or once few sites are left. See journal/overload.md.
  */
-final class HeartbeatPacing {
+public final class HeartbeatPacing {
   private static final Duration IDLE_SPACING = Duration.ofMillis(25);
   private static final Duration MAX_IDLE_INTERVAL = Duration.ofSeconds(4);
 
@@ -20,6 +21,21 @@ final class HeartbeatPacing {
   private static final long LAST_LIMIT_NANOS = Duration.ofSeconds(8).toNanos();
 
   private HeartbeatPacing() {}
+
+  /**
+   * Returns whether a region's report must not wait for its next heartbeat. The counts that grow
+   * with each site's payload can wait.
+   */
+  public static boolean isUrgent(ChildReport previous, ChildReport next) {
+    return !omitGrowingCounts(previous).equals(omitGrowingCounts(next));
+  }
+
+  private static ChildReport omitGrowingCounts(ChildReport report) {
+    return report.toBuilder()
+        .setProgress(
+            report.getProgress().toBuilder().clearAcceptedSiteCount().clearBuiltSiteCount())
+        .build();
+  }
 
   static Duration computeIdleInterval(int siteCount) {
     return Duration.ofNanos(

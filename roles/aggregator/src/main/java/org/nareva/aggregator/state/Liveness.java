@@ -14,7 +14,7 @@ import org.nareva.protocol.v1.ChildReport;
 public record Liveness(
     Map<String, ChildReport> reports, Set<String> silentIds, Set<String> absentIds) {
   /** Returns an empty report for a child that is not connected. */
-  ChildReport getReport(String childId) {
+  public ChildReport getReport(String childId) {
     return reports.getOrDefault(childId, ChildReport.getDefaultInstance());
   }
 }

@@ -1,5 +1,8 @@
 package org.nareva.aggregator.state;
 
+import com.google.common.cache.LoadingCache;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,6 +24,12 @@ import org.nareva.protocol.v1.UnrecordedRounds;
  * too.
  */
 public final class LostReceipts {
+  /** By identity. Each evaluation of the policy would otherwise parse every site's header. */
+  private static final LoadingCache<Signed, Long> HEADER_ROUNDS =
+      CacheBuilder.newBuilder()
+          .weakKeys()
+          .build(CacheLoader.from(header -> SiteHeader.parse(header).getRound()));
+
   private LostReceipts() {}
 
   /** Returns the check of the newest receipts that the regional {@code state} lacks, if any. */
@@ -105,8 +114,7 @@ public final class LostReceipts {
   }
 
   private static long getRecordedRound(GroupState state, String siteId) {
-    return SiteHeader.parse(
-            state.getHighestHeaders().getBySiteOrDefault(siteId, Signed.getDefaultInstance()))
-        .getRound();
+    return HEADER_ROUNDS.getUnchecked(
+        state.getHighestHeaders().getBySiteOrDefault(siteId, Signed.getDefaultInstance()));
   }
 }

@@ -68,8 +68,7 @@ public final class PaidRounds {
 
   /** Returns whether the national tier has recorded a site's release in its current round. */
   static boolean hasRecordedHeader(GroupState state) {
-    return state.getHighestHeaders().getBySiteMap().values().stream()
-        .anyMatch(header -> SiteHeader.parse(header).getRound() == state.getRound().getNumber());
+    return state.getHighestHeaders().getLastRound() == state.getRound().getNumber();
   }
 
   /** Returns a region's wasted rounds, including its current {@code round} once that has ended. */

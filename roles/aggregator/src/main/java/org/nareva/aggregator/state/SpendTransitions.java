@@ -1,5 +1,7 @@
 package org.nareva.aggregator.state;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import com.google.common.collect.Maps;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -30,18 +32,27 @@ public final class SpendTransitions {
   /** National tier: records each header that continues its site's highest one. */
   static GroupState recordHeaders(GroupState state, HeaderBatch batch) {
     Rounds.requireCollecting(state.getRound(), batch.getRound());
-    SiteHeaders.Builder next = state.getHighestHeaders().toBuilder();
+    SiteHeaders recorded = state.getHighestHeaders();
+    Map<String, Signed> changes = new LinkedHashMap<>();
     for (Signed document : batch.getHeadersList()) {
       Header header = SiteHeader.parse(document);
+      String siteId = header.getSiteId();
       Header highest =
           SiteHeader.parse(
-              next.getBySiteOrDefault(header.getSiteId(), Signed.getDefaultInstance()));
+              changes.getOrDefault(
+                  siteId, recorded.getBySiteOrDefault(siteId, Signed.getDefaultInstance())));
       if (header.getRound() > highest.getRound()
           && header.getTotalSpent() - header.getCost() >= highest.getTotalSpent()) {
-        next.putBySite(header.getSiteId(), document);
+        changes.put(siteId, document);
       }
     }
-    return state.toBuilder().setHighestHeaders(next).build();
+    // A summary normally changes nothing, and must not copy the headers of all sites.
+    return changes.isEmpty()
+        ? state
+        : state.toBuilder()
+            .setHighestHeaders(
+                recorded.toBuilder().putAllBySite(changes).setLastRound(batch.getRound()))
+            .build();
   }
 
   /** National tier: repairs the record of a group restored from a backup of the current round. */

@@ -64,8 +64,8 @@ public final class KeyHolders implements AutoCloseable {
   /** How long a summary's acceptance waits for the slowest holders once 5 have answered. */
   private static final Duration RELAY_LINGER = Duration.ofMillis(100);
 
-  /** By holder id and site id, the last header whose share that holder has opened. */
-  private final Map<String, Map<String, Signed>> openedHeaders = new ConcurrentHashMap<>();
+  /** By holder id, for the last spec. */
+  private final Map<String, ShareQueue> shareQueues = new ConcurrentHashMap<>();
 
   private final NodeConfig config;
   private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
@@ -262,31 +262,22 @@ public final class KeyHolders implements AutoCloseable {
   Set<String> deliverShares(
       RoundSpec spec, int keyIndex, List<Signed> headers, ShareBundle shares) {
     Member holder = spec.getHolderKeys().get(keyIndex).holder();
-    Map<String, Signed> opened =
-        openedHeaders.computeIfAbsent(holder.id(), _ -> new ConcurrentHashMap<>());
-    Map<String, Signed> sent = new HashMap<>();
-    ShareDelivery.Builder delivery = ShareDelivery.newBuilder().setSpec(spec.getBytes());
-    for (int index = 0; index < headers.size(); index++) {
-      String siteId = shares.getSites(index).getSiteId();
-      // A header names its spec, and thereby the holder's key, and has the hash of the share.
-      if (!headers.get(index).equals(opened.get(siteId))) {
-        sent.put(siteId, headers.get(index));
-        delivery
-            .addHeaders(headers.get(index))
-            .addSealedShares(shares.getSites(index).getSealedShares(keyIndex));
-      }
+    ShareQueue queue =
+        shareQueues.compute(
+            holder.id(),
+            (_, last) ->
+                last != null && last.spec.equals(spec.getBytes())
+                    ? last
+                    : new ShareQueue(
+                        spec.getBytes(),
+                        keyIndex,
+                        batch -> call(holder, CALL_TIMEOUT, stub -> stub.deliverShares(batch))));
+    try {
+      return queue.deliverShares(headers, shares, CALL_TIMEOUT);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new RefusedException(Reason.BUSY, "the delivery was cancelled");
     }
-    if (sent.isEmpty()) {
-      return Set.of();
-    }
-    Set<String> reported =
-        new TreeSet<>(
-            call(holder, CALL_TIMEOUT, stub -> stub.deliverShares(delivery.build()))
-                .getUnopenableSitesList());
-    reported.retainAll(sent.keySet());
-    sent.keySet().removeAll(reported);
-    opened.putAll(sent);
-    return reported;
   }
 
   /**

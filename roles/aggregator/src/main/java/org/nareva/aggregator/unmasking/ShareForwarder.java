@@ -61,15 +61,11 @@ public final class ShareForwarder {
     }
   }
 
-  /** Returns the next batch, or none. Forwarded sites pad it to the minimum of 8. */
+  /** Returns the next batch, which is empty until the region has its 8 sites. */
   static List<Child> selectSites(List<Child> acceptedSites, Set<String> forwardedIds) {
-    int newCount = acceptedSites.size() - forwardedIds.size();
-    if (newCount == 0 || acceptedSites.size() < Roster.MIN_REGION_SITES) {
-      return List.of();
-    }
     return acceptedSites.stream()
-        .sorted(Comparator.comparing(site -> forwardedIds.contains(site.getId())))
-        .limit(Math.clamp(newCount, Roster.MIN_REGION_SITES, MAX_BATCH_SIZE))
+        .filter(site -> !forwardedIds.contains(site.getId()))
+        .limit(acceptedSites.size() < Roster.MIN_REGION_SITES ? 0 : MAX_BATCH_SIZE)
         .toList();
   }
 

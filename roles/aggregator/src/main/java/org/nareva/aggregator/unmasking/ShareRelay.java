@@ -37,28 +37,34 @@ public final class ShareRelay {
     Round round = replica.getRound();
     Rounds.requireCollecting(round, batch.getRound());
     RoundSpec spec = replica.getSpec(round.getSpec());
-    PayloadFormat.verifyShares(
-        batch.getShares(), spec, verifyHeaders(regionId, batch.getHeadersList(), spec));
+    List<Header> headers =
+        SiteHeader.verifyAll(batch.getHeadersList(), spec, replica.getRoster(), this::isRecorded);
+    SiteHeader.requireRegion(regionId, headers, replica.getRoster());
+    requireAdmitted(headers);
+    PayloadFormat.verifyShares(batch.getShares(), spec, headers);
     keyHolders.relayShares(spec, batch.getHeadersList(), batch.getShares());
   }
 
   public List<Header> verifyHeaders(String regionId, List<Signed> documents, RoundSpec spec) {
-    // A recorded header's signature was verified before its commit.
-    Map<String, Signed> recorded = replica.getState().getHighestHeaders().getBySiteMap();
     List<Header> headers =
-        SiteHeader.verifyRegion(
-            regionId,
-            documents,
-            spec,
-            replica.getRoster(),
-            document -> document.equals(recorded.get(SiteHeader.parse(document).getSiteId())));
+        SiteHeader.verifyRegion(regionId, documents, spec, replica.getRoster(), this::isRecorded);
+    requireAdmitted(headers);
+    return headers;
+  }
+
+  /** A recorded header's signature was verified before its commit. */
+  private boolean isRecorded(Signed document) {
+    String siteId = SiteHeader.parse(document).getSiteId();
+    return document.equals(replica.getState().getHighestHeaders().getBySiteMap().get(siteId));
+  }
+
+  private void requireAdmitted(List<Header> headers) {
     for (Header header : headers) {
       Optional<Refusal> exclusion = Rounds.findExclusion(replica.getRound(), header.getSiteId());
       if (exclusion.isPresent()) {
         throw new RefusedException(exclusion.get());
       }
     }
-    return headers;
   }
 
   public void checkShares(Offer offer, ShareBundle shares, RoundSpec spec)

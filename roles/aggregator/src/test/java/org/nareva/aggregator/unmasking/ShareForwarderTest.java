@@ -16,8 +16,8 @@ class ShareForwarderTest {
   }
 
   @Test
-  void padsASmallBatchAndSplitsALargeOne() {
-    assertThat(selectIds(21, 20)).hasSize(8).doesNotHaveDuplicates().contains("site-20");
+  void selectsOnlyNewSitesAndSplitsALargeBatch() {
+    assertThat(selectIds(21, 20)).containsExactly("site-20");
     assertThat(selectIds(200, 10)).isEqualTo(createIds(74).subList(10, 74));
   }
 
