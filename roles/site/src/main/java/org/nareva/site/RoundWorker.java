@@ -192,7 +192,7 @@ final class RoundWorker implements Runnable {
           if (!SiteStateMachine.isClosed(round, view)) {
             outcomeReported = true;
             site.subscription()
-                .updateReport(report -> report.setFinishedRound(round).clearRefusal());
+                .updateNextHeartbeat(report -> report.setFinishedRound(round).clearRefusal());
             site.updateCheckIn();
           }
           return;

@@ -15,16 +15,15 @@ import java.util.concurrent.TimeUnit;
 /**
  * Replaces gRPC's reconnection backoff, which grows to two minutes. A failed channel reconnects
  * after an eighth of the failure's duration, within 250 ms and 1 s and with jitter, while calls are
- * attempted on it, and every 5 s otherwise.
+ * attempted on it. Otherwise it becomes idle, and the next call connects.
  */
 final class Reconnector implements ClientInterceptor {
   private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
   private static final long MAX_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int INTERVAL_DIVISOR = 8;
-  private static final long IDLE_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long IDLE_NANOS = Duration.ofMillis(1500).toNanos();
 
   private volatile long lastCallNanos = System.nanoTime();
-  private volatile long lastResetNanos = System.nanoTime();
   private volatile OptionalLong failedSinceNanos = OptionalLong.empty();
 
   @Override
@@ -57,10 +56,10 @@ final class Reconnector implements ClientInterceptor {
   }
 
   private void reconnect(ManagedChannel channel) {
-    long now = System.nanoTime();
-    if (now - lastCallNanos < IDLE_NANOS || now - lastResetNanos >= IDLE_NANOS) {
-      lastResetNanos = now;
+    if (System.nanoTime() - lastCallNanos < IDLE_NANOS) {
       channel.resetConnectBackoff();
+    } else if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
+      channel.enterIdle();
     }
     watchChannel(channel);
   }

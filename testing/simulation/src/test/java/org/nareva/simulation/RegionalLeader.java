@@ -158,6 +158,7 @@ final class RegionalLeader extends Leader {
       case Action.FetchModelAndOpen _ ->
           commitCommand(addBaseVersion(RegionalPolicy.createOpening(state.getRound(), inputs)));
       case Action.ForwardShares _ -> CompletableFuture.completedFuture(null); // It commits nothing.
+      case Action.RenewGrant renewal -> commitCommand(renewal.command());
       case Action.RequestHandover request -> requestHandover(request, task);
       case Action.DeliverSummary delivery -> deliverSummary(delivery.round(), task);
     };

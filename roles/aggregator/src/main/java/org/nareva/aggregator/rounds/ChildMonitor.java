@@ -41,6 +41,14 @@ public final class ChildMonitor {
     }
   }
 
+  /** As {@link #recordActivity}, for bytes of an upload. */
+  public synchronized void recordUpload(String childId) {
+    recordProbe();
+    if (detector != null && detector.recordUpload(childId, System.nanoTime())) {
+      replica.applied.stateChanged.raise();
+    }
+  }
+
   /** Records that a child looks for the leader. One that never finds it must not hold a round. */
   public void recordProbe() {
     lastRequestNanos = System.nanoTime();

@@ -49,6 +49,14 @@ public final class FailureDetector {
   /** A site whose heartbeat is later than this may be the one that the seal waits for. */
   private static final Duration MAX_AWAITED_DELAY = Duration.ofMillis(1500);
 
+  /**
+   * A site that uploads notices an outage at once, so this much of its announced interval does not
+   * extend its timeout. The rest of the timeout still covers its next heartbeat.
+   */
+  private static final long UPLOAD_DISCOUNT_NANOS = Duration.ofMillis(1500).toNanos();
+
+  private static final long MAX_UPLOAD_GAP_NANOS = Duration.ofMillis(500).toNanos();
+
   private static final Duration OVERDUE_DELAY = Duration.ofSeconds(3);
 
   private static final int ROUND_AGE_DIVISOR = 10;
@@ -85,6 +93,7 @@ public final class FailureDetector {
     long silentSinceNanos;
 
     OptionalLong suspectedAtNanos = OptionalLong.empty();
+    OptionalLong uploadedAtNanos = OptionalLong.empty();
 
     /** Present if the leader heard no child for long, and has not heard this one since. */
     OptionalLong outageEndNanos = OptionalLong.empty();
@@ -97,6 +106,14 @@ public final class FailureDetector {
 
     /** Whether its last subscription, to this leader or a predecessor, has ended. */
     boolean hasDisconnected;
+
+    /** Returns the part of the announced interval that an upload in progress cancels. */
+    long getUploadDiscountNanos() {
+      return uploadedAtNanos.isPresent()
+              && heardAtNanos - uploadedAtNanos.getAsLong() < MAX_UPLOAD_GAP_NANOS
+          ? Math.clamp(silentSinceNanos - heardAtNanos, 0, UPLOAD_DISCOUNT_NANOS)
+          : 0;
+    }
 
     void restartSilence(long sinceNanos) {
       silentSinceNanos = sinceNanos;
@@ -160,6 +177,15 @@ public final class FailureDetector {
     child.restartSilence(nowNanos + Math.max(0, child.silentSinceNanos - nowNanos));
     lastMessageNanos = nowNanos;
     return isNews;
+  }
+
+  /** As {@link #recordActivity}, for bytes of an upload. */
+  public boolean recordUpload(String childId, long nowNanos) {
+    boolean isNews = recordActivity(childId, nowNanos);
+    ChildState child = getChild(childId);
+    long previousDiscountNanos = child.getUploadDiscountNanos();
+    child.uploadedAtNanos = OptionalLong.of(nowNanos);
+    return isNews || child.getUploadDiscountNanos() > previousDiscountNanos;
   }
 
   /** The children that the leader's own outage cut off have their whole timeout to reconnect. */
@@ -366,6 +392,7 @@ public final class FailureDetector {
   /** A child that is cut off from this leader notices that only at its next heartbeat. */
   private void startRound(ChildState child) {
     child.delayNanos = 0;
+    child.uploadedAtNanos = OptionalLong.empty();
     if (schedule.siteTimeout() != null
         || roundStartNanos - child.heardAtNanos < ABSENCE_TIMEOUT.toNanos()) {
       child.restartSilence(roundStartNanos + Math.max(0, child.silentSinceNanos - roundStartNanos));
@@ -387,7 +414,8 @@ public final class FailureDetector {
     Duration roundAge =
         Duration.ofNanos(child.silentSinceNanos - roundStartNanos + inheritedAgeNanos);
     return Comparators.max(
-        timeout, Comparators.min(roundAge.dividedBy(ROUND_AGE_DIVISOR), ABSENCE_TIMEOUT));
+            timeout, Comparators.min(roundAge.dividedBy(ROUND_AGE_DIVISOR), ABSENCE_TIMEOUT))
+        .minusNanos(child.outageEndNanos.isEmpty() ? child.getUploadDiscountNanos() : 0);
   }
 
   private boolean isSilent(ChildState child, Duration timeout, PolicyClock clock) {

@@ -38,7 +38,7 @@ public final class TransferHandlers {
     this.authorizer = authorizer;
     this.children = children;
     validator = new UploadValidator(replica, role);
-    uploads = new Uploads(replica, validator, children::recordActivity);
+    uploads = new Uploads(replica, validator, children::recordUpload);
     this.downloads = downloads;
   }
 

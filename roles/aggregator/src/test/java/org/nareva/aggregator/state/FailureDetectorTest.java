@@ -350,6 +350,33 @@ class FailureDetectorTest {
         .hasEntrySatisfying("stopped", contact -> assertThat(contact.isReconnecting()).isFalse());
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 1500, 4500", "true, 1500, 3350", "true, 8000, 9500"})
+  void uploadCancelsPartOfTheAnnouncedInterval(
+      boolean isUploading, int intervalMillis, int expectedMillis) {
+    deliverAllButSiteZero(8);
+    List<String> ids = List.of("dropout", "live");
+    var detector = new FailureDetector(Tier.REGIONAL, schedule, 0);
+    var _ = detector.classifyChildren(ids, region.getRound(), schedule, new PolicyClock(0));
+    var report = ChildReport.newBuilder().setIntervalMillis(intervalMillis).build();
+    var _ = detector.recordReport("dropout", report, 0);
+    if (isUploading) {
+      assertThat(detector.recordUpload("dropout", 100_000_000)).isTrue();
+    }
+
+    int millis = 100;
+    for (; millis < 20_000; millis += 50) {
+      var clock = new PolicyClock(millis * 1_000_000L);
+      var _ = detector.recordReport("live", ChildReport.getDefaultInstance(), clock.getNowNanos());
+      Liveness liveness = detector.classifyChildren(ids, region.getRound(), schedule, clock);
+      if (liveness.silentIds().contains("dropout")) {
+        break;
+      }
+    }
+
+    assertThat(millis).isEqualTo(expectedMillis);
+  }
+
   private void deliverAllButSiteZero(int siteCount) {
     region.apply(region.createOpen(2, siteCount));
     Spec spec = Spec.newBuilder().setCheckedIn(20).setFloor(14).build();
