@@ -22,6 +22,7 @@ import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
+import org.nareva.protocol.v1.RoundView;
 
 class FaultySiteTest {
   private static final String SITE_ID = "region-0-site-0";
@@ -61,18 +62,19 @@ class FaultySiteTest {
   void siteWithRandomPayloadsIsFoundAndBarredWhileTrainingContinues() throws Exception {
     try (var federation = new InProcessFederation(directory, List.of(12), 1, 60);
         var site = startWithScriptedSite(federation)) {
-      int round = 1;
-      for (;
-          !site.awaitPhase(round, Phase.PHASE_OPEN).getBarredSitesList().contains(SITE_ID);
-          round++) {
-        if (!site.awaitPhase(round, Phase.PHASE_OPEN).containsSuspendedSites(SITE_ID)) {
-          ScriptedSite.Draft draft = site.joinRound(round);
-          Random random = new Random(round);
+      // A round without this site does not wait for it, so the next view may skip a round.
+      RoundView view = site.awaitPhase(1, Phase.PHASE_OPEN);
+      while (!view.getBarredSitesList().contains(SITE_ID)) {
+        if (!view.containsSuspendedSites(SITE_ID)) {
+          ScriptedSite.Draft draft = site.joinRound(view.getRound());
+          Random random = new Random(view.getRound());
           Arrays.setAll(draft.values, _ -> random.nextInt(draft.spec.getMessage().getModulus()));
           site.deliver(draft);
         }
+        view = site.awaitPhase(view.getRound() + 1, Phase.PHASE_OPEN);
       }
 
+      int round = (int) view.getRound();
       assertThat(federation.awaitResult(round).getSiteCount()).isEqualTo(11);
       assertThat(Consortium.runSuccessfully("status", federation.directory.path()))
           .contains("suspected of 1 suspended site: " + SITE_ID + ".");

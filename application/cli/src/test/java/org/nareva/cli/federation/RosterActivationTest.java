@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -252,7 +251,7 @@ class RosterActivationTest {
     federation.isMethodBlocked = "Upload"::equals;
     federation.startNodes();
     runSuccessfully("resume", federation.directory.path(), "--timeout=120");
-    waitUntil(() -> federation.releases.getOrDefault(1L, Map.of()).size() == 9);
+    federation.awaitPayments(1, 9);
   }
 
   private Path signRoster(Path previous, Object... changes) {

@@ -1,5 +1,8 @@
 package org.nareva.bench.history;
 
+import org.nareva.protocol.v1.ChildReport;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -16,9 +19,9 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +64,9 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   /** The number of values in a sample of a release or of a payload. */
   public static final int SAMPLE_LENGTH = 64;
 
+  /** The most that a grant has left when its region issues it. */
+  private static final long MAX_LEASE_MILLIS = 1800;
+
   private final Recorder recorder;
   private final String site;
   private final LedgerReader ledger;
@@ -69,7 +75,14 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   private ByteString lastSpec = ByteString.EMPTY;
   private long assignment;
   private long grantedRound;
-  private final NavigableSet<Long> grantArrivalMillis = new TreeSet<>();
+
+  /** The time from which each grant's age counts, by the time of its arrival. */
+  private final NavigableMap<Long, Long> grantStartMillis = new TreeMap<>();
+
+
+  /** The time of each report with a request for {@code grantedRound}, by its sent_at_nanos. */
+  private final Map<Long, Long> requestMillis = new HashMap<>();
+
   private boolean hasPassedTrial;
   private @Nullable Signed lastOffered;
   private @Nullable Signed lastReserved;
@@ -155,8 +168,8 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   }
 
   private synchronized void recordPayment(long round, long paidAtMillis) {
-    Long arrivalMillis = grantedRound == round ? grantArrivalMillis.floor(paidAtMillis) : null;
-    long grantAgeMillis = arrivalMillis == null ? -1 : paidAtMillis - arrivalMillis;
+    var grant = grantedRound == round ? grantStartMillis.floorEntry(paidAtMillis) : null;
+    long grantAgeMillis = grant == null ? -1 : paidAtMillis - grant.getValue();
     recorder.append(new PaymentObserved(site, round, paidAtMillis, grantAgeMillis, hasPassedTrial));
     hasPassedTrial = false;
   }
@@ -171,6 +184,13 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
         HeaderInfo header = Documents.parseHeader(call.header);
         recorder.append(new OfferSent(site, offer.getRound(), header, isInLedger(call.header)));
       }
+    } else if (request instanceof ChildReport report && report.hasGrantRequest()) {
+      if (grantedRound != report.getGrantRequest().getRound()) {
+        grantedRound = report.getGrantRequest().getRound();
+        grantStartMillis.clear();
+        requestMillis.clear();
+      }
+      requestMillis.put(report.getSentAtNanos(), System.currentTimeMillis());
     } else if (request instanceof UploadChunk chunk) {
       if (!call.uploading) {
         startUpload(call, chunk);
@@ -245,12 +265,14 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
     }
   }
 
+  /** The validity counts from the echoed report, so a grant that is delayed in transit arrives old. */
   private void recordGrant(Grant grant) {
-    if (grantedRound != grant.getRound()) {
-      grantArrivalMillis.clear();
+    Long sentAtMillis = requestMillis.get(grant.getReportSentAtNanos());
+    if (sentAtMillis != null && grant.getRound() == grantedRound) {
+      long arrivalMillis = System.currentTimeMillis();
+      long expiryMillis = sentAtMillis + grant.getValidityMillis();
+      grantStartMillis.put(arrivalMillis, Math.min(arrivalMillis, expiryMillis - MAX_LEASE_MILLIS));
     }
-    grantedRound = grant.getRound();
-    grantArrivalMillis.add(System.currentTimeMillis());
   }
 
   private void recordReceipt(Receipt receipt) {

@@ -148,6 +148,16 @@ class ProgressAndChargeTest {
   }
 
   @Test
+  void reportsPaymentOfAProcessWithoutAReceipt() {
+    startSites(false);
+    append(10, new LinksChanged(List.of("a0", "a1"), List.of(), true));
+    var payment = new HistoryEvent.PaymentObserved("a-site0", 1, 12_000, 0, false);
+    history.add(new HistoryEntry("restarted-fleet", 1, 12_000, payment));
+
+    assertThat(findRules(50)).containsExactly("futile_release");
+  }
+
+  @Test
   void reportsStallOfRegionsThatAStandbyCanAdopt() {
     startSites(true);
     append(0, new TrainingStarted(5000, 40_000, 20_000, 24, 0.5, List.of(WILLING_COUNTS)));
@@ -234,6 +244,7 @@ class ProgressAndChargeTest {
 
   @Test
   void reportsPaymentLongAfterItsGrant() {
+    append(0, new HistoryEvent.SiteStarted("site", "a", 8, 1e-6));
     appendPayment(1, 1999, false);
     assertThat(findRules(1)).isEmpty();
 
@@ -244,6 +255,7 @@ class ProgressAndChargeTest {
 
   @Test
   void reportsThirdWastedReleaseWithoutATrial() {
+    append(0, new HistoryEvent.SiteStarted("site", "a", 8, 1e-6));
     appendPayment(1, 0, false);
     appendPayment(2, 0, false);
     appendPayment(3, 0, true);
