@@ -61,7 +61,10 @@ final class PendingGrant implements AutoCloseable {
     if (isCurrent(answer) && answer.hasRefusal() && !isDenial(answer)) {
       throw new RefusedException(answer.getRefusal());
     }
-    if (!hasWarned && isCurrent(answer) && isDenial(answer) && System.nanoTime() - warningNanos > 0) {
+    if (!hasWarned
+        && isCurrent(answer)
+        && isDenial(answer)
+        && System.nanoTime() - warningNanos > 0) {
       hasWarned = true;
       LOGGER.warn("round {} is still unpaid: {}", round, answer.getRefusal().getDetail());
     }

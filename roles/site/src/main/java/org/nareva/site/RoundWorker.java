@@ -1,6 +1,5 @@
 package org.nareva.site;
 
-import org.nareva.protocol.v1.ChildReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +14,7 @@ import org.nareva.config.Settings;
 import org.nareva.documents.SiteHeader;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.Refusal;

@@ -67,7 +67,8 @@ final class ScheduledRelease implements AutoCloseable {
               .setProcessId(site.standby().processId)
               .setTotalSpent(draw.totalSpent());
       grant =
-          new PendingGrant(site.subscription(), request.build(), getTimeUntil(schedule.getGrantTime()));
+          new PendingGrant(
+              site.subscription(), request.build(), getTimeUntil(schedule.getGrantTime()));
       RoundedUpdate update;
       try {
         update = trainModel(model, workspace);

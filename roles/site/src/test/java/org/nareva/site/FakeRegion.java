@@ -1,6 +1,5 @@
 package org.nareva.site;
 
-import org.nareva.protocol.v1.Grant;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,7 +20,7 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChildReport;
-import org.nareva.protocol.v1.GrantRequest;
+import org.nareva.protocol.v1.Grant;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;

@@ -12,7 +12,6 @@ import org.nareva.config.NodeConfig;
 import org.nareva.protocol.v1.Assignment;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChildReport;
-import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.RoundView;

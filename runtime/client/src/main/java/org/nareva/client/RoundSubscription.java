@@ -1,7 +1,5 @@
 package org.nareva.client;
 
-import java.util.function.BooleanSupplier;
-import org.nareva.protocol.v1.Grant;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ComparisonChain;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -9,6 +7,7 @@ import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +17,7 @@ import org.nareva.config.Schedule;
 import org.nareva.protocol.SoftwareVersion;
 import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.Grant;
 import org.nareva.protocol.v1.HostNotice;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.RoundDirective;

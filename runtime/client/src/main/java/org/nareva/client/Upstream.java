@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChildReport;
-import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.RoundView;

@@ -1,6 +1,5 @@
 package org.nareva.simulation;
 
-import org.nareva.aggregator.state.GrantPolicy.Decision;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Assignments;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.GrantPolicy;
+import org.nareva.aggregator.state.GrantPolicy.Decision;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.RegionalPolicy;
@@ -201,7 +201,8 @@ final class RegionalLeader extends Leader {
                     grantCommitNanos = getNowNanos();
                     return handleGrantRequest(siteId, request);
                   });
-      case Decision.Denied(String cause) -> throw new RefusedException(Reason.ROUND_NOT_READY, cause);
+      case Decision.Denied(String cause) ->
+          throw new RefusedException(Reason.ROUND_NOT_READY, cause);
     };
   }
 

@@ -35,7 +35,8 @@ class GrantRenewalTest {
     Duration timeout = InProcessFederation.TIMEOUT;
     var schedule = new Schedule(Duration.ZERO, timeout, timeout, null, null, 1, true);
     Settings settings =
-        Settings.create(InProcessFederation.DIMENSION, new Budget(8, 1e-6, 1), SITE_COUNT, schedule);
+        Settings.create(
+            InProcessFederation.DIMENSION, new Budget(8, 1e-6, 1), SITE_COUNT, schedule);
     var file = FederationFile.createLocal(settings, List.of(SITE_COUNT), 1, 1);
     var options =
         new AggregatorOptions(

@@ -1,11 +1,11 @@
 package org.nareva.aggregator.copies;
 
-import java.util.Collections;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package org.nareva.aggregator.rounds;
 
-import java.util.concurrent.TimeUnit;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;

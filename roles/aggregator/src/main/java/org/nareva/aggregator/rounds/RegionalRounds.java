@@ -1,6 +1,5 @@
 package org.nareva.aggregator.rounds;
 
-import org.nareva.aggregator.state.HeartbeatPacing;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -19,6 +18,7 @@ import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
 import org.nareva.aggregator.spend.HeaderForwarder;
 import org.nareva.aggregator.state.Action;
+import org.nareva.aggregator.state.HeartbeatPacing;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.LostReceipts;
 import org.nareva.aggregator.state.PolicyClock;

@@ -1,7 +1,5 @@
 package org.nareva.aggregator.rounds;
 
-import org.nareva.protocol.v1.GrantRequest;
-import org.nareva.protocol.v1.Grant;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +20,8 @@ import org.nareva.aggregator.v1.Round;
 import org.nareva.config.Member;
 import org.nareva.documents.RoundSpec;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.Grant;
+import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.HostNotice;
 import org.nareva.protocol.v1.Offer;

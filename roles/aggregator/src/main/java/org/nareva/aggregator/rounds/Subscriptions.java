@@ -1,7 +1,5 @@
 package org.nareva.aggregator.rounds;
 
-import org.nareva.protocol.v1.GrantRequest;
-import org.nareva.protocol.v1.Grant;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
@@ -28,6 +26,8 @@ import org.nareva.config.Role;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.Grant;
+import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.HostNotice;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;

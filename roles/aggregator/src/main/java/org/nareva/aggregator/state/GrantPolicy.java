@@ -1,10 +1,8 @@
 package org.nareva.aggregator.state;
 
-import org.nareva.aggregator.v1.Command;
-import java.util.Collections;
-import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +11,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.config.Roster;
 import org.nareva.protocol.RefusedException;

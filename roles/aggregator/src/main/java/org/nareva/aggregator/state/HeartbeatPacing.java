@@ -1,7 +1,7 @@
 package org.nareva.aggregator.state;
 
-import org.nareva.protocol.v1.ChildReport;
 import java.time.Duration;
+import org.nareva.protocol.v1.ChildReport;
 
 /**
  * Bounds the rate of heartbeats that a region receives, whatever its size. The exact time of a

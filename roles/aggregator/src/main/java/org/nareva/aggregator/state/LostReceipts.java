@@ -1,8 +1,8 @@
 package org.nareva.aggregator.state;
 
-import com.google.common.cache.LoadingCache;
-import com.google.common.cache.CacheLoader;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Maps;
 import java.util.Comparator;
 import java.util.HashMap;

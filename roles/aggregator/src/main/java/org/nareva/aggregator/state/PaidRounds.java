@@ -7,7 +7,6 @@ import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.WastedRounds;
 import org.nareva.config.Roster;
-import org.nareva.documents.SiteHeader;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 

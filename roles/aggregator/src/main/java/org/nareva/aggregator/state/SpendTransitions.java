@@ -1,8 +1,8 @@
 package org.nareva.aggregator.state;
 
+import com.google.common.collect.Maps;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import com.google.common.collect.Maps;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

@@ -2,7 +2,6 @@ package org.nareva.aggregator.unmasking;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,7 +1,5 @@
 package org.nareva.aggregator.unmasking;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Collections;
@@ -13,6 +11,8 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.nareva.aggregator.group.GroupCommit;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.protocol.v1.ShareBundle;

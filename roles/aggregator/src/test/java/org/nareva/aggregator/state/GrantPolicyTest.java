@@ -3,8 +3,6 @@ package org.nareva.aggregator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import org.nareva.aggregator.v1.Command;
-import org.nareva.aggregator.state.GrantPolicy.Decision;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,7 +10,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.nareva.aggregator.state.GrantPolicy.Decision;
 import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Command;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.GrantRequest;
@@ -212,7 +212,8 @@ class GrantPolicyTest {
 
   private Decision decideGrant() {
     var liveness = new Liveness(reports, Set.of(), Set.of());
-    var inputs = new GrantPolicy.Inputs(lease, "", hasBlockedDisk, liveness, contactAges, commitAge);
+    var inputs =
+        new GrantPolicy.Inputs(lease, "", hasBlockedDisk, liveness, contactAges, commitAge);
     return new GrantPolicy(region.getRound(), inputs)
         .decideGrant("c0", createRequest(1), otherGrantAge);
   }

@@ -1,8 +1,5 @@
 package org.nareva.bench.history;
 
-import org.nareva.protocol.v1.ChildReport;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -18,7 +15,9 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -42,8 +41,8 @@ import org.nareva.bench.history.HistoryEvent.UploadStarted;
 import org.nareva.config.NodeConfig;
 import org.nareva.model.Trainer;
 import org.nareva.model.patient.PatientTrainer;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Grant;
-import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.Reservation;
@@ -78,7 +77,6 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
 
   /** The time from which each grant's age counts, by the time of its arrival. */
   private final NavigableMap<Long, Long> grantStartMillis = new TreeMap<>();
-
 
   /** The time of each report with a request for {@code grantedRound}, by its sent_at_nanos. */
   private final Map<Long, Long> requestMillis = new HashMap<>();
@@ -265,7 +263,9 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
     }
   }
 
-  /** The validity counts from the echoed report, so a grant that is delayed in transit arrives old. */
+  /**
+   * The validity counts from the echoed report, so a grant that is delayed in transit arrives old.
+   */
   private void recordGrant(Grant grant) {
     Long sentAtMillis = requestMillis.get(grant.getReportSentAtNanos());
     if (sentAtMillis != null && grant.getRound() == grantedRound) {

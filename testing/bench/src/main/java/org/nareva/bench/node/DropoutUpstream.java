@@ -15,7 +15,6 @@ import org.nareva.client.Upstream;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
-import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Receipt;

@@ -173,7 +173,10 @@ final class MockSite implements AutoCloseable {
                   .setGrantRequest(GrantRequest.newBuilder().setRound(round.number()))
                   .build()),
           RoundView.newBuilder()
-              .setGrant(Grant.newBuilder().setRound(round.number()).setValidityMillis(isGrantDelayed ? 1 : 1800))
+              .setGrant(
+                  Grant.newBuilder()
+                      .setRound(round.number())
+                      .setValidityMillis(isGrantDelayed ? 1 : 1800))
               .build());
     }
     int waitSeconds = scenario == Scenario.PAYMENT_AFTER_EXPIRY ? 2 : 0;
