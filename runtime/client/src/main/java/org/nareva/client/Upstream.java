@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChildReport;
-import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.RoundView;
@@ -50,13 +49,6 @@ public interface Upstream extends AutoCloseable {
    * {@code nonce} unless that is empty.
    */
   SpendRecord getSpend(ByteString nonce) throws InterruptedException;
-
-  /**
-   * Asks until the region grants the payment.
-   *
-   * @return the {@link System#nanoTime} at which the grant expires, which may have passed
-   */
-  long requestGrant(GrantRequest request) throws InterruptedException;
 
   /**
    * Returns whether a majority of the group stored {@code size} random bytes within {@code

@@ -167,9 +167,17 @@ final class MockSite implements AutoCloseable {
     boolean isGrantDelayed = scenario == Scenario.PAYMENT_UNDER_DELAYED_GRANT;
     if (scenario != Scenario.PAYMENT_WITHOUT_GRANT) {
       call(
-          AggregatorGrpc.getRequestGrantMethod(),
-          List.of(GrantRequest.newBuilder().setRound(round.number()).build()),
-          Grant.newBuilder().setValidityMillis(isGrantDelayed ? 0 : 1800).build());
+          AggregatorGrpc.getSubscribeMethod(),
+          List.of(
+              ChildReport.newBuilder()
+                  .setGrantRequest(GrantRequest.newBuilder().setRound(round.number()))
+                  .build()),
+          RoundView.newBuilder()
+              .setGrant(
+                  Grant.newBuilder()
+                      .setRound(round.number())
+                      .setValidityMillis(isGrantDelayed ? 1 : 1800))
+              .build());
     }
     int waitSeconds = scenario == Scenario.PAYMENT_AFTER_EXPIRY ? 2 : 0;
     paymentTime = Instant.now().plusSeconds(isGrantDelayed ? 1 : waitSeconds);
