@@ -50,7 +50,8 @@ public final class KeyHolderNode implements AutoCloseable {
       RpcServer server,
       KeyHolderService service,
       HolderCheckpoint checkpoint,
-      CheckpointFile file, boolean startsUnderFirstRoster) {
+      CheckpointFile file,
+      boolean startsUnderFirstRoster) {
     this.startsUnderFirstRoster = startsUnderFirstRoster;
     this.checkpoint = checkpoint;
     drain = service.drain;
@@ -88,7 +89,11 @@ public final class KeyHolderNode implements AutoCloseable {
             WatermarkSection.createService(checkpoint),
             new CheckpointService(checkpoint, () -> FirstStartMarker.deleteMarker(marker)));
     return new KeyHolderNode(
-        RpcServer.start(config, services, interceptors), service, checkpoint, file, config.getRoster().getVersion() == 1);
+        RpcServer.start(config, services, interceptors),
+        service,
+        checkpoint,
+        file,
+        config.getRoster().getVersion() == 1);
   }
 
   /** Returns whether the next holder may be restarted, as far as this one is concerned. */

@@ -446,7 +446,9 @@ class EnrolmentTest {
       }
       Thread.sleep(100);
     }
-    fail("the condition did not hold within %s%s", TIMEOUT, FederationDiagnostics.describeOpenFederations());
+    fail(
+        "the condition did not hold within %s%s",
+        TIMEOUT, FederationDiagnostics.describeOpenFederations());
   }
 
   private static Process startProcess(String proxyUrl, String command, Path node)

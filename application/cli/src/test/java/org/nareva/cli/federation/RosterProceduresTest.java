@@ -133,7 +133,9 @@ class RosterProceduresTest {
         consortium.signRoster("--revoke", "operator", "--replace", request), List.of(request));
   }
 
-  /** An operator replaces the next holder once this one is ready, and 3 empty ones stop training. */
+  /**
+   * An operator replaces the next holder once this one is ready, and 3 empty ones stop training.
+   */
   @Test
   void replacementOfAKeyHolderIsNotReadyWhileItIsEmpty() throws Exception {
     DurableFiles.deleteRecursively(consortium.getNode("keyholder-0"));
