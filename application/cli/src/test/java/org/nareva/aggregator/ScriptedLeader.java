@@ -1,5 +1,9 @@
 package org.nareva.aggregator;
 
+import org.nareva.aggregator.versions.StoredAggregate;
+import org.nareva.documents.PackedAggregate;
+import org.nareva.storage.BlobId;
+import org.nareva.protocol.v1.Approvals;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -37,7 +41,6 @@ import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.Version;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.IntSource;
-import org.nareva.tensors.IntStore;
 import org.nareva.tensors.Safetensors;
 
 /** Commits a test's commands through a running national leader, with that leader's keys. */
@@ -72,13 +75,14 @@ public final class ScriptedLeader {
     Round round = state.getRound();
     RoundSpec spec = replica.getSpec(round.getSpec());
     var deriver = new VersionDeriver(replica);
-    int[] unmasked = new int[spec.getPaddedLength()];
     ManifestUnmasking.Outcome outcome;
     try (var holders = new KeyHolders(replica.config);
         var unmasking = new ManifestUnmasking(replica, holders, round)) {
-      outcome = unmasking.unmask(sums -> deriver.unmaskTotal(round, sums, IntStore.wrap(unmasked)));
+      outcome = unmasking.unmask(candidate -> deriver.unmaskTotal(round, candidate));
     }
-    int[] aggregate = unmasked;
+    int[] aggregate = outcome.aggregate().values().toArray();
+    ByteString keySumFile = outcome.keySum().getFile();
+    int[] keyValues = Safetensors.readInts(keySumFile.newInput(), keySumFile.size(), "key_sum");
     if (forgery == Forgery.AGGREGATE_WITH_EQUAL_FINGERPRINT) {
       aggregate =
           IntStream.of(addKernelVector(aggregate, spec)).map(spec.getModulus()::center).toArray();
@@ -86,13 +90,16 @@ public final class ScriptedLeader {
     if (forgery == Forgery.AGGREGATE) {
       aggregate[0]++;
     } else if (forgery == Forgery.KEY_SUM) {
-      outcome.keySum()[0] = spec.getModulus().reduce(outcome.keySum()[0] + 1L);
+      keyValues[0] = spec.getModulus().reduce(keyValues[0] + 1L);
     }
-    KeySum keySum = VersionWriter.createKeySum(outcome);
+    KeySum keySum = VersionWriter.createKeySum(keyValues, Approvals.parseFrom(outcome.keySum().getApprovals()));
+    IntSource values = IntSource.wrap(aggregate);
+    BlobId packed = replica.getPayloads().put(output -> PackedAggregate.write(output, spec, values));
+    var stored = new StoredAggregate(Blobs.toRef(packed), values);
     Version.Builder version =
         deriver
             .deriveVersion(
-                state, keySum, new VersionDeriver.Unmasked(IntSource.wrap(aggregate), _ -> {}))
+                state, keySum, new VersionDeriver.Unmasked(stored, _ -> {}))
             .toBuilder();
     Version initial = Rounds.parseVersion(state.getVersions(0));
     if (forgery == Forgery.WEIGHTS) {

@@ -17,7 +17,9 @@ public final class RiceCode {
   private static final int WIDTH_BITS = 5;
   private static final int MAX_WIDTH = (1 << WIDTH_BITS) - 1;
 
-  /** With its one and its low bits, this many zeros fit the 57 bits that one load yields. */
+  private static final int BITS_PER_LOAD = 57;
+
+  /** With its one and its low bits, this many zeros fit one load. */
   private static final int MAX_ZEROS_PER_LOAD = 24;
 
   private static final VarHandle LONGS =
@@ -73,19 +75,29 @@ public final class RiceCode {
       requireValid(position < limit);
       long bits = (long) LONGS.get(bytes, (int) (position >>> 3)) >>> (position & 7);
       int zeroCount = Long.numberOfTrailingZeros(bits);
-      if (zeroCount > MAX_ZEROS_PER_LOAD) {
+      int bitCount = zeroCount + 1 + width;
+      int nextZeroCount = Long.numberOfTrailingZeros(bits >>> bitCount);
+      int pairBitCount = bitCount + nextZeroCount + 1 + width;
+      // Each load depends on the previous code's length, so two codes for a load are faster.
+      if (pairBitCount <= BITS_PER_LOAD && high == 0 && index + 1 < end) {
+        values[index++] = decodeValue(zeroCount, bits >>> (zeroCount + 1), width);
+        values[index++] = decodeValue(nextZeroCount, bits >>> (pairBitCount - width), width);
+        position += pairBitCount;
+      } else if (zeroCount > MAX_ZEROS_PER_LOAD) {
         high += MAX_ZEROS_PER_LOAD;
         position += MAX_ZEROS_PER_LOAD;
       } else {
-        int code =
-            ((high + zeroCount) << width)
-                | (int) ((bits >>> (zeroCount + 1)) & ((1L << width) - 1));
-        values[index++] = (code >>> 1) ^ -(code & 1);
-        position += zeroCount + 1 + width;
+        values[index++] = decodeValue(high + zeroCount, bits >>> (zeroCount + 1), width);
+        position += bitCount;
         high = 0;
       }
     }
     return (int) Math.ceilDiv(position, Byte.SIZE);
+  }
+
+  private static int decodeValue(int high, long bits, int width) {
+    int code = (high << width) | (int) (bits & ((1L << width) - 1));
+    return (code >>> 1) ^ -(code & 1);
   }
 
   private static long encodeZigzag(int value) {

@@ -24,7 +24,7 @@ import org.nareva.masking.Segment;
  *
  * <p>Consecutive segments are in different files, because ext4 serializes the writes to one file.
  */
-public final class ScratchInts implements IntStore, Closeable {
+public final class ScratchInts implements IntSource, Closeable {
   private static final int MAX_FILE_COUNT = 16;
 
   private interface ChunkTransfer {
@@ -65,7 +65,7 @@ public final class ScratchInts implements IntStore, Closeable {
                 .get(target, offset + index, chunkLength));
   }
 
-  @Override
+  /** Overwrites {@code count} values from {@code start}. Threads may write disjoint ranges. */
   public void write(int start, int[] source, int offset, int count) throws IOException {
     transferChunks(
         start,
@@ -74,20 +74,6 @@ public final class ScratchInts implements IntStore, Closeable {
           ByteBuffer buffer = ChannelChunks.getBuffer(chunkLength * Integer.BYTES);
           buffer.asIntBuffer().put(source, offset + index, chunkLength);
           ChannelChunks.writeFully(channel, position, buffer);
-        });
-  }
-
-  /** The files have those bytes already. */
-  @Override
-  public void writeBytes(OutputStream output) throws IOException {
-    byte[] bytes = new byte[ChannelChunks.MAX_SIZE];
-    transferChunks(
-        0,
-        length,
-        (channel, position, _, count) -> {
-          int size = count * Integer.BYTES;
-          ChannelChunks.readFully(channel, position, ByteBuffer.wrap(bytes, 0, size));
-          output.write(bytes, 0, size);
         });
   }
 

@@ -1,5 +1,9 @@
 package org.nareva.tensors;
 
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import java.io.OutputStream;
+import java.util.zip.CheckedOutputStream;
+import java.util.zip.CRC32C;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -44,7 +48,7 @@ class RiceCodeTest {
     int[] values = random.ints(2 * Segment.LENGTH + 5000, -9000, 9000).toArray();
     Path file = Files.write(directory.resolve("code"), encodeValues(values));
 
-    IntSource source = RiceFile.openValues(file, values.length);
+    IntSource source = RiceFile.scanFile(file, values.length).openValues(file);
 
     assertThat(Arrays.mismatch(source.toArray(), values)).isEqualTo(-1);
     for (int start : List.of(1, Segment.LENGTH - 7, values.length - 70_000)) {
@@ -53,6 +57,22 @@ class RiceCodeTest {
       assertThat(Arrays.mismatch(range, 3, range.length, values, start, start + 70_000))
           .isEqualTo(-1);
     }
+  }
+
+  @Test
+  void writersIndexReadsItsFileUntilThatIsDamaged() throws IOException {
+    int[] values = new Random(1).ints(9 * Segment.LENGTH + 5000, -9000, 9000).toArray();
+    var code = new ByteArrayOutputStream();
+    RiceFile index = RiceFile.writeValues(code, IntSource.wrap(values));
+    byte[] bytes = code.toByteArray();
+    Path file = Files.write(directory.resolve("code"), bytes);
+    IntSource source = index.openValues(file);
+
+    assertThat(computeChecksum(source)).isEqualTo(computeChecksum(IntSource.wrap(values)));
+
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+    assertThatIOException().isThrownBy(source::toArray).withMessageContaining("is damaged");
   }
 
   @Test
@@ -86,13 +106,20 @@ class RiceCodeTest {
     }
   }
 
+  private static long computeChecksum(IntSource source) throws IOException {
+    var checksum = new CRC32C();
+    source.writeBytes(new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
+    return checksum.getValue();
+  }
+
   private static byte[] encodeValues(int[] values) throws IOException {
     var output = new ByteArrayOutputStream();
-    RiceFile.writeValues(output, IntSource.wrap(values));
+    var _ = RiceFile.writeValues(output, IntSource.wrap(values));
     return output.toByteArray();
   }
 
   private int[] decodeValues(byte[] code, int length) throws IOException {
-    return RiceFile.openValues(Files.write(directory.resolve("code"), code), length).toArray();
+    Path file = Files.write(directory.resolve("code"), code);
+    return RiceFile.scanFile(file, length).openValues(file).toArray();
   }
 }

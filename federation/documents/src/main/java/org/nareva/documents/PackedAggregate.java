@@ -1,5 +1,6 @@
 package org.nareva.documents;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -19,13 +20,20 @@ import org.nareva.tensors.RiceFile;
  * residues as in a summary.
  */
 public final class PackedAggregate {
+  /** Opens a file that has the bytes of an earlier {@link #write}, without scanning it. */
+  @FunctionalInterface
+  public interface Index {
+    IntSource openValues(Path file) throws IOException;
+  }
+
   private PackedAggregate() {}
 
-  public static void write(OutputStream output, RoundSpec spec, IntSource aggregate)
+  /** Reads each chunk of {@code aggregate} once, in order within its segment. */
+  @CanIgnoreReturnValue
+  public static Index write(OutputStream output, RoundSpec spec, IntSource aggregate)
       throws IOException {
     if (usesRiceCode(spec)) {
-      RiceFile.writeValues(output, aggregate);
-      return;
+      return RiceFile.writeValues(output, aggregate)::openValues;
     }
     Packing packing = spec.createPacking(PayloadKind.SUMMARY);
     int modulus = spec.getModulus().getValue();
@@ -40,6 +48,7 @@ public final class PackedAggregate {
       packing.pack(values, 0, count, buffer.clear());
       output.write(buffer.array(), 0, buffer.position());
     }
+    return file -> open(file, spec);
   }
 
   /** The result reads {@code file}, which must remain, but does not keep it open. */
@@ -47,7 +56,7 @@ public final class PackedAggregate {
     int length = spec.getPaddedLength();
     if (usesRiceCode(spec)) {
       Documents.requireSize(Files.size(file), RiceCode.computeMaxSize(length), "packed aggregate");
-      return RiceFile.openValues(file, length);
+      return RiceFile.scanFile(file, length).openValues(file);
     }
     Documents.requireSize(
         Files.size(file), spec.getVectorSize(PayloadKind.SUMMARY), "packed aggregate");

@@ -1,5 +1,8 @@
 package org.nareva.documents;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Objects;
+import org.nareva.tensors.ChunkedInts;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,7 +21,6 @@ import org.nareva.masking.Shamir;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.tensors.IntSource;
-import org.nareva.tensors.IntStore;
 import org.nareva.tensors.SegmentPool;
 
 /**
@@ -34,45 +36,81 @@ public final class Unmasking {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Measures(int[] fingerprint, double squaredNorm) {}
 
-  /** Starts the pass over one segment. */
-  private interface SegmentPass {
-    ChunkPass start(Segment segment);
+  /** Consumes the signed sum of the releases, padding included, before that is checked. */
+  @FunctionalInterface
+  public interface AggregateReader {
+    /** Must read each chunk of {@code aggregate} once, in order within its segment. */
+    void readAggregate(IntSource aggregate) throws IOException;
   }
 
-  private interface ChunkPass {
-    /** Adds the masked chunk to {@code fingerprintSum}, and returns the unmasked squared norm. */
-    double run(int start, int[] buffer, int count, int[] fingerprintSum) throws IOException;
+  /** Unmasks each chunk as it is read, so that the aggregate needs no storage. */
+  private static final class Removal implements ChunkedInts.Decoder {
+    private final IntSource maskedTotal;
+    private final int[] keySum;
+    private final Mask mask;
+    private final Fingerprint fingerprint;
+    private final List<Segment> segments;
+    private final Map<Integer, Mask.Cursor> cursorsBySegment = new ConcurrentHashMap<>();
+    private final int[][] fingerprintSums;
+    private final double[] squaredNorms;
+
+    Removal(IntSource maskedTotal, int[] keySum, RoundSpec spec) {
+      this.maskedTotal = maskedTotal;
+      this.keySum = keySum;
+      mask = spec.createMask();
+      fingerprint = spec.createFingerprint();
+      segments = Segment.split(maskedTotal.getLength());
+      fingerprintSums = new int[segments.size()][Fingerprint.LENGTH];
+      squaredNorms = new double[segments.size()];
+    }
+
+    @Override
+    public void decodeChunk(int start, int[] target, int offset, int count) throws IOException {
+      int index = start / Segment.LENGTH;
+      Segment segment = segments.get(index);
+      Mask.Cursor cursor =
+          start == segment.start()
+              ? mask.startRemoving(keySum, segment)
+              : Objects.requireNonNull(cursorsBySegment.remove(index));
+      int[] values = offset == 0 ? target : new int[count];
+      maskedTotal.read(start, values, 0, count);
+      fingerprint.accumulate(fingerprintSums[index], values, count, start / Ring.DEGREE);
+      cursor.transformNext(values, 0, count);
+      squaredNorms[index] += Norms.computeSquaredNorm(values, count);
+      if (offset != 0) {
+        System.arraycopy(values, 0, target, offset, count);
+      }
+      if (start + count < segment.end()) {
+        cursorsBySegment.put(index, cursor);
+      }
+    }
+
+    Measures runReader(AggregateReader reader) throws IOException {
+      reader.readAggregate(new ChunkedInts(maskedTotal.getLength(), this));
+      return addMeasures(
+          segments.stream()
+              .map(each -> new Measures(fingerprintSums[each.index()], squaredNorms[each.index()]))
+              .toList(),
+          fingerprint);
+    }
   }
 
   /**
-   * Tries every set of 5 well-formed share sums. Returns the sum of the listed sites' mask keys, or
-   * empty if none passes the norm check.
+   * Passes {@code maskedTotal} without the mask of {@code keySum} to {@code reader}, and returns
+   * whether that passes the norm check.
    *
    * @param headers the verified headers of the manifest
-   * @param aggregate receives the signed sum of the releases, padding included
    * @throws RefusedException with INTEGRITY_FAILURE, if {@code maskedTotal} fails its fingerprint
    */
-  public static Optional<int[]> unmask(
+  public static boolean removeMask(
       IntSource maskedTotal,
-      Map<Integer, int[]> shareSumsByPoint,
+      int[] keySum,
       RoundSpec spec,
       List<Header> headers,
-      IntStore aggregate)
-      throws IOException {
-    for (int[] keySum : interpolateCandidates(shareSumsByPoint, spec)) {
-      if (removeMask(maskedTotal, keySum, spec, headers, aggregate)) {
-        return Optional.of(keySum);
-      }
-    }
-    return Optional.empty();
-  }
-
-  /** As {@link #unmask}, for one key sum. Returns whether the result passes the norm check. */
-  public static boolean removeMask(
-      IntSource maskedTotal, int[] keySum, RoundSpec spec, List<Header> headers, IntStore aggregate)
+      AggregateReader reader)
       throws IOException {
     requireShapes(maskedTotal, keySum, spec);
-    Measures measures = runRemoval(maskedTotal, keySum, spec, aggregate);
+    Measures measures = new Removal(maskedTotal, keySum, spec).runReader(reader);
     Documents.require(
         Arrays.equals(measures.fingerprint(), SiteHeader.sumFingerprints(headers, spec)),
         Reason.INTEGRITY_FAILURE,
@@ -82,10 +120,11 @@ public final class Unmasking {
   }
 
   /** Runs the loops of {@link #removeMask} on {@code residues}, of any length, for the JIT. */
-  public static void warmUp(IntStore residues, RoundSpec spec) throws IOException {
+  public static void warmUp(IntSource residues, RoundSpec spec, AggregateReader reader)
+      throws IOException {
     int[] key = new int[Ring.DEGREE];
     residues.read(0, key, 0, key.length);
-    var _ = runRemoval(residues, key, spec, residues);
+    var _ = new Removal(residues, key, spec).runReader(reader);
   }
 
   /**
@@ -103,23 +142,26 @@ public final class Unmasking {
     // A fingerprint cannot distinguish values that differ by a multiple of the modulus.
     int maxMagnitude = spec.getModulus().getValue() / 2;
     var isOutOfRange = new AtomicBoolean();
+    SegmentPool.Producer<Measures> pass =
+        segment -> {
+          Mask.Cursor cursor = mask.startApplying(keySum, segment);
+          int[] values = new int[Math.min(Segment.CHUNK_LENGTH, segment.length())];
+          int[] fingerprintSum = new int[Fingerprint.LENGTH];
+          double squaredNorm = 0;
+          for (int start = segment.start(); start < segment.end(); start += values.length) {
+            int count = Math.min(values.length, segment.end() - start);
+            aggregate.read(start, values, 0, count);
+            if (Norms.computeMaxMagnitude(values, count) > maxMagnitude) {
+              isOutOfRange.set(true);
+            }
+            squaredNorm += Norms.computeSquaredNorm(values, count);
+            cursor.transformNext(values, 0, count);
+            fingerprint.accumulate(fingerprintSum, values, count, start / Ring.DEGREE);
+          }
+          return new Measures(fingerprintSum, squaredNorm);
+        };
     Measures measures =
-        runPass(
-            aggregate.getLength(),
-            fingerprint,
-            segment -> {
-              Mask.Cursor cursor = mask.startApplying(keySum, segment);
-              return (start, values, count, sum) -> {
-                aggregate.read(start, values, 0, count);
-                if (Norms.computeMaxMagnitude(values, count) > maxMagnitude) {
-                  isOutOfRange.set(true);
-                }
-                double squaredNorm = Norms.computeSquaredNorm(values, count);
-                cursor.transformNext(values, 0, count);
-                fingerprint.accumulate(sum, values, count, start / Ring.DEGREE);
-                return squaredNorm;
-              };
-            });
+        addMeasures(SegmentPool.map(Segment.split(aggregate.getLength()), pass), fingerprint);
     Documents.require(
         isWithinNormBound(measures, spec, headers),
         Reason.INTEGRITY_FAILURE,
@@ -137,46 +179,13 @@ public final class Unmasking {
         headers.size());
   }
 
-  private static Measures runRemoval(
-      IntSource maskedTotal, int[] keySum, RoundSpec spec, IntStore aggregate) throws IOException {
-    Mask mask = spec.createMask();
-    Fingerprint fingerprint = spec.createFingerprint();
-    return runPass(
-        maskedTotal.getLength(),
-        fingerprint,
-        segment -> {
-          Mask.Cursor cursor = mask.startRemoving(keySum, segment);
-          return (start, values, count, sum) -> {
-            maskedTotal.read(start, values, 0, count);
-            fingerprint.accumulate(sum, values, count, start / Ring.DEGREE);
-            cursor.transformNext(values, 0, count);
-            aggregate.write(start, values, 0, count);
-            return Norms.computeSquaredNorm(values, count);
-          };
-        });
-  }
-
   /** Adds the segments' norms in order, so that every replica rounds alike. */
-  private static Measures runPass(int length, Fingerprint fingerprint, SegmentPass pass)
-      throws IOException {
+  private static Measures addMeasures(List<Measures> segments, Fingerprint fingerprint) {
     int[] fingerprintSum = new int[Fingerprint.LENGTH];
     double squaredNorm = 0;
-    for (Measures measures :
-        SegmentPool.map(Segment.split(length), segment -> runSegment(segment, pass))) {
+    for (Measures measures : segments) {
       fingerprintSum = fingerprint.add(fingerprintSum, measures.fingerprint());
       squaredNorm += measures.squaredNorm();
-    }
-    return new Measures(fingerprintSum, squaredNorm);
-  }
-
-  private static Measures runSegment(Segment segment, SegmentPass pass) throws IOException {
-    ChunkPass chunkPass = pass.start(segment);
-    int[] buffer = new int[Math.min(Segment.CHUNK_LENGTH, segment.length())];
-    int[] fingerprintSum = new int[Fingerprint.LENGTH];
-    double squaredNorm = 0;
-    for (int start = segment.start(); start < segment.end(); start += buffer.length) {
-      int count = Math.min(buffer.length, segment.end() - start);
-      squaredNorm += chunkPass.run(start, buffer, count, fingerprintSum);
     }
     return new Measures(fingerprintSum, squaredNorm);
   }
@@ -200,8 +209,8 @@ public final class Unmasking {
         spec.getPaddedLength());
   }
 
-  /** Returns the distinct key sums of all sets of 5: just one if every share sum is correct. */
-  private static List<int[]> interpolateCandidates(
+  /** Returns the distinct key sums of all sets of 5 well-formed share sums: one if all are correct. */
+  public static List<int[]> interpolateKeySums(
       Map<Integer, int[]> shareSumsByPoint, RoundSpec spec) {
     List<Integer> points = new ArrayList<>();
     List<int[]> shareSums = new ArrayList<>();

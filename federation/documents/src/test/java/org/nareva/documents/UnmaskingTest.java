@@ -24,7 +24,6 @@ import org.nareva.masking.Vectors;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Header;
 import org.nareva.tensors.IntSource;
-import org.nareva.tensors.IntStore;
 
 class UnmaskingTest {
   private static RoundSpec spec;
@@ -119,7 +118,6 @@ class UnmaskingTest {
   }
 
   private Optional<int[]> unmask(Map<Integer, int[]> answers) throws IOException {
-    return Unmasking.unmask(
-        IntSource.wrap(maskedTotal), answers, spec, headers, IntStore.wrap(aggregate));
+    return TestFederation.unmaskTotal(maskedTotal, answers, spec, headers, aggregate);
   }
 }

@@ -27,7 +27,6 @@ import org.nareva.protocol.v1.ShareDelivery;
 import org.nareva.protocol.v1.ShareSum;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.tensors.IntSource;
-import org.nareva.tensors.IntStore;
 
 /** Rounds with an honest aggregator. The floor is 12 of 18 sites. */
 class KeyHolderStateTest {
@@ -56,12 +55,7 @@ class KeyHolderStateTest {
 
     int[] total = sumMasked(round.spec, listed);
     var keySum =
-        Unmasking.unmask(
-            IntSource.wrap(total.clone()),
-            shareSums,
-            round.spec,
-            getHeaders(listed),
-            IntStore.wrap(total));
+        TestFederation.unmaskTotal(total.clone(), shareSums, round.spec, getHeaders(listed), total);
 
     assertThat(keySum).isPresent();
     assertThat(total).isEqualTo(sumReleases(listed));

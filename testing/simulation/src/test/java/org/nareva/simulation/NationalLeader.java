@@ -1,5 +1,6 @@
 package org.nareva.simulation;
 
+import org.nareva.documents.testing.TestFederation;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -52,7 +53,6 @@ import org.nareva.protocol.v1.ShareDeliveryReply;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Version;
 import org.nareva.tensors.IntSource;
-import org.nareva.tensors.IntStore;
 
 /** Runs the real {@link NationalPolicy}. Mirrors {@code NationalDuties} and the unmasking. */
 final class NationalLeader extends Leader {
@@ -295,9 +295,8 @@ final class NationalLeader extends Leader {
     int[] aggregate = new int[spec.getPaddedLength()];
     boolean isUnmasked;
     try {
-      IntSource total = IntSource.wrap(sumPayloads(round).vector());
-      isUnmasked =
-          Unmasking.unmask(total, shareSums, spec, headers, IntStore.wrap(aggregate)).isPresent();
+      int[] total = sumPayloads(round).vector();
+      isUnmasked = TestFederation.unmaskTotal(total, shareSums, spec, headers, aggregate).isPresent();
     } catch (IOException | RefusedException _) {
       isUnmasked = false;
     }

@@ -1,5 +1,8 @@
 package org.nareva.documents.testing;
 
+import org.nareva.tensors.IntSource;
+import org.nareva.documents.Unmasking;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -205,6 +208,23 @@ public final class TestFederation {
     return IntStream.range(0, contributions.getFirst().release().length)
         .map(index -> contributions.stream().mapToInt(c -> c.release()[index]).sum())
         .toArray();
+  }
+
+  /** Returns the first key sum that unmasks {@code maskedTotal}, and fills {@code aggregate}. */
+  public static Optional<int[]> unmaskTotal(
+      int[] maskedTotal,
+      Map<Integer, int[]> shareSums,
+      RoundSpec spec,
+      List<Header> headers,
+      int[] aggregate)
+      throws IOException {
+    Unmasking.AggregateReader reader = values -> values.read(0, aggregate, 0, aggregate.length);
+    for (int[] keySum : Unmasking.interpolateKeySums(shareSums, spec)) {
+      if (Unmasking.removeMask(IntSource.wrap(maskedTotal), keySum, spec, headers, reader)) {
+        return Optional.of(keySum);
+      }
+    }
+    return Optional.empty();
   }
 
   public static void assertRefused(Reason expected, ThrowingCallable call) {

@@ -1,5 +1,9 @@
 package org.nareva.aggregator.unmasking;
 
+import org.nareva.aggregator.versions.VersionWriter;
+import org.nareva.aggregator.versions.StoredAggregate;
+import org.nareva.aggregator.v1.KeySum;
+import java.util.HashSet;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -44,14 +48,13 @@ import org.nareva.protocol.v1.UnmaskRequest;
  * its share sum. Holders repeat their answers, so a new leader can start over.
  */
 public final class ManifestUnmasking implements AutoCloseable {
-  /** {@code keySum} is the sum of the listed sites' mask keys. */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  public record Outcome(Approvals approvals, int[] keySum) {}
+  /** {@code keySum} has the sum of the listed sites' mask keys, and the holders' approvals. */
+  public record Outcome(KeySum keySum, StoredAggregate aggregate) {}
 
-  /** Applies {@link Unmasking#unmask} to the round's total. */
+  /** Unmasks the round's total, or returns empty if {@code keySum} is wrong. */
   @FunctionalInterface
   public interface Unmasker {
-    Optional<int[]> unmaskTotal(Map<Integer, int[]> shareSumsByPoint) throws IOException;
+    Optional<StoredAggregate> unmaskTotal(KeySum keySum) throws IOException;
   }
 
   private sealed interface Reply {}
@@ -112,6 +115,7 @@ public final class ManifestUnmasking implements AutoCloseable {
   public Outcome unmask(Unmasker unmasker) throws IOException, InterruptedException {
     Approvals.Builder approvals = Approvals.newBuilder();
     Map<Integer, int[]> shareSums = new HashMap<>();
+    Set<KeySum> triedKeySums = new HashSet<>();
     Map<String, String> failures = new TreeMap<>();
     int activeCount = threads.size();
     long endNanos = System.nanoTime() + replica.getSchedule().grace().toNanos();
@@ -132,12 +136,13 @@ public final class ManifestUnmasking implements AutoCloseable {
           activeCount--;
           shareSums.put(
               unmasked.point(), unmasked.shareSum().stream().mapToInt(value -> value).toArray());
-          Optional<int[]> keySum =
-              shareSums.size() < Roster.KEY_THRESHOLD
-                  ? Optional.empty()
-                  : unmasker.unmaskTotal(shareSums);
-          if (keySum.isPresent()) {
-            return new Outcome(quorum.join(), keySum.get());
+          for (int[] values : Unmasking.interpolateKeySums(shareSums, spec)) {
+            KeySum keySum = VersionWriter.createKeySum(values, quorum.join());
+            Optional<StoredAggregate> aggregate =
+                triedKeySums.add(keySum) ? unmasker.unmaskTotal(keySum) : Optional.empty();
+            if (aggregate.isPresent()) {
+              return new Outcome(keySum, aggregate.get());
+            }
           }
         }
         case Unopenable report -> shareReports.put(report.holderId(), report.siteIds());

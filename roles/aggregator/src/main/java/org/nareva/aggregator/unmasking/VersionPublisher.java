@@ -1,5 +1,10 @@
 package org.nareva.aggregator.unmasking;
 
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.KeySum;
+import org.nareva.protocol.v1.BlobRef;
+import java.util.function.Consumer;
+import java.util.List;
 import java.io.IOException;
 import org.nareva.aggregator.copies.RegionUpdates;
 import org.nareva.aggregator.group.LocalReplica;
@@ -52,20 +57,29 @@ public final class VersionPublisher {
               number, Reason.INVALID_SIGNATURE, "a summary of format 1 has no signature"));
       return;
     }
-    try (ScratchInts aggregate = deriver.createAggregate(replica.getSpec(round.getSpec()))) {
-      unmaskAndSave(state, aggregate);
+    try {
+      unmaskAndSave(state);
+    } finally {
+      replica.applied.offeredFiles.clear();
     }
   }
 
-  private void unmaskAndSave(GroupState state, ScratchInts aggregate)
-      throws IOException, InterruptedException {
+  private void unmaskAndSave(GroupState state) throws IOException, InterruptedException {
     Round round = state.getRound();
     long number = round.getNumber();
+    long vectorSize = (long) Float.BYTES * replica.getSpec(round.getSpec()).getPaddedLength();
     ManifestUnmasking.Outcome outcome;
     try (ManifestUnmasking unmasking = new ManifestUnmasking(replica, keyHolders, round)) {
       deriver.fetchSummaries(round);
       try {
-        outcome = unmasking.unmask(shareSums -> deriver.unmaskTotal(round, shareSums, aggregate));
+        outcome =
+            unmasking.unmask(
+                keySum -> {
+                  announceKeySum(number, keySum);
+                  try (var _ = replica.work.startOperation(SAVE_VECTOR_COUNT * vectorSize)) {
+                    return deriver.unmaskTotal(round, keySum);
+                  }
+                });
       } catch (RefusedException e) {
         // Summaries that each had a quorum of holders may have none in common.
         shareRelay.commitVerdict(
@@ -74,14 +88,20 @@ public final class VersionPublisher {
         return;
       }
     }
-    long vectorSize = (long) Float.BYTES * replica.getRoster().getSettings().dimension();
+    Consumer<BlobRef> inputListener = file -> regions.offerFile(state.getVersionsCount(), file);
+    inputListener.accept(outcome.aggregate().file());
     try (var _ = replica.work.startOperation(SAVE_VECTOR_COUNT * vectorSize)) {
-      var unmasked =
-          new VersionDeriver.Unmasked(
-              aggregate, file -> regions.offerFile(state.getVersionsCount(), file));
-      versionWriter.saveNext(state, outcome, unmasked, deriver);
-    } finally {
-      replica.applied.offeredFiles.clear();
+      var unmasked = new VersionDeriver.Unmasked(outcome.aggregate(), inputListener);
+      versionWriter.saveNext(state, outcome.keySum(), unmasked, deriver);
     }
+  }
+
+  /**
+   * Lets the followers unmask beside the leader, before {@code keySum} is checked. Without this
+   * entry, they start on the version's.
+   */
+  private void announceKeySum(long round, KeySum keySum) {
+    Command command = Commands.forRound(round).setAnnounceKeySum(keySum).build();
+    var _ = replica.group.propose(command.toByteArray(), List.of());
   }
 }

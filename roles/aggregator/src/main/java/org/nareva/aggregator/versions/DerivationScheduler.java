@@ -75,7 +75,10 @@ public final class DerivationScheduler implements AutoCloseable {
     }
     Round round = state.getRound();
     if (round.hasKeySum()) {
-      var _ = deriver.deriveVersion(state, round.getKeySum());
+      // The leader's own derivation has the unmasked total, and offers its files to the regions.
+      if (!replica.group.isLeader()) {
+        var _ = deriver.deriveVersion(state, round.getKeySum());
+      }
       return IDLE_TIMEOUT;
     }
     cacheLatestVersion(state);

@@ -42,7 +42,6 @@ import org.nareva.protocol.v1.Version;
 import org.nareva.storage.DurableFiles;
 import org.nareva.storage.TaskFailures;
 import org.nareva.tensors.IntSource;
-import org.nareva.tensors.IntStore;
 import org.nareva.tensors.Safetensors;
 import org.nareva.tensors.ScratchInts;
 
@@ -60,9 +59,9 @@ public final class VersionDeriver {
   /**
    * A leader's result of {@link #unmaskTotal}.
    *
-   * @param inputListener receives each input file as soon as it is stored
+   * @param inputListener receives each further input file as soon as it is stored
    */
-  public record Unmasked(IntSource aggregate, Consumer<BlobRef> inputListener) {}
+  public record Unmasked(StoredAggregate aggregate, Consumer<BlobRef> inputListener) {}
 
   /** With the group's state, these determine a version. */
   private record Key(Version position, KeySum keySum) {}
@@ -79,16 +78,7 @@ public final class VersionDeriver {
   public VersionDeriver(LocalReplica replica) throws IOException {
     this.replica = replica;
     derivedFiles = new DerivedFiles(replica);
-    total = new SummaryTotal(replica.getPayloads(), getScratchDirectory(replica));
-  }
-
-  /** Returns disk space for a round's aggregate. */
-  public ScratchInts createAggregate(RoundSpec spec) throws IOException {
-    return new ScratchInts(getScratchDirectory(replica), spec.getPaddedLength());
-  }
-
-  public static Path getScratchDirectory(LocalReplica replica) {
-    return replica.config.getDataDirectory().resolve("cache");
+    total = new SummaryTotal(replica.getPayloads(), replica.config.getDataDirectory().resolve("cache"));
   }
 
   /** Returns once this replica has all summaries of the sealed {@code round}. */
@@ -98,15 +88,24 @@ public final class VersionDeriver {
     }
   }
 
-  /** Applies {@link Unmasking#unmask} to the sum of the summaries of the sealed {@code round}. */
-  public Optional<int[]> unmaskTotal(
-      Round round, Map<Integer, int[]> shareSumsByPoint, IntStore aggregate) throws IOException {
-    RoundSpec spec = replica.getSpec(round.getSpec());
-    List<Header> headers = SiteHeader.parseAll(Rounds.getAcceptedHeaders(round));
+  /** Stores the aggregate of the sealed {@code round}, unless {@code keySum} is wrong. */
+  public Optional<StoredAggregate> unmaskTotal(Round round, KeySum keySum) throws IOException {
+    return storeAggregate(
+        replica.getSpec(round.getSpec()),
+        Derivations.getAcceptedSummaries(round),
+        SiteHeader.parseAll(Rounds.getAcceptedHeaders(round)),
+        keySum);
+  }
+
+  private Optional<StoredAggregate> storeAggregate(
+      RoundSpec spec, List<Summary> summaries, List<Header> headers, KeySum keySum)
+      throws IOException {
+    ByteString file = keySum.getFile();
+    int[] values = Safetensors.readInts(file.newInput(), file.size(), "key_sum");
     return total.readTotal(
         spec,
-        Derivations.getAcceptedSummaries(round),
-        masked -> Unmasking.unmask(masked, shareSumsByPoint, spec, headers, aggregate));
+        summaries,
+        masked -> StoredAggregate.unmaskTotal(replica.getPayloads(), masked, values, spec, headers));
   }
 
   /** Returns the record of the sealed round of {@code state}. */
@@ -212,36 +211,32 @@ public final class VersionDeriver {
     RoundSpec spec = manifest.getSpec();
     Future<?> signatureCheck =
         THREADS.submit(() -> verifySummaries(pending.getSummariesList(), spec, roster));
-    if (unmasked != null) {
-      var round = new RoundInputs(roster, manifest, unmasked.aggregate());
-      return new Derivation(
-          deriveFiles(state, position, pending, round, unmasked.inputListener()), signatureCheck);
-    }
-    ByteString keySumFile = pending.getKeySum().getFile();
-    int[] keySum = Safetensors.readInts(keySumFile.newInput(), keySumFile.size(), "key_sum");
-    try (ScratchInts aggregate = createAggregate(spec)) {
-      requireIntegrity(
-          total.readTotal(
-              spec,
-              pending.getSummariesList(),
-              masked ->
-                  Unmasking.removeMask(masked, keySum, spec, manifest.getHeaders(), aggregate)),
-          "the total of the summaries fails the norm check");
-      var round = new RoundInputs(roster, manifest, aggregate);
-      return new Derivation(deriveFiles(state, position, pending, round, _ -> {}), signatureCheck);
-    }
+    StoredAggregate aggregate =
+        unmasked != null
+            ? unmasked.aggregate()
+            : storeAggregate(
+                    spec, pending.getSummariesList(), manifest.getHeaders(), pending.getKeySum())
+                .orElseThrow(
+                    () ->
+                        new RefusedException(
+                            Reason.INTEGRITY_FAILURE,
+                            "the total of the summaries fails the norm check"));
+    var round = new RoundInputs(roster, manifest, aggregate.values());
+    Consumer<BlobRef> inputListener = unmasked == null ? _ -> {} : unmasked.inputListener();
+    Version version =
+        deriveFiles(state, position, pending, round, inputListener)
+            .setPackedAggregate(aggregate.file())
+            .build();
+    return new Derivation(version, signatureCheck);
   }
 
-  private Version deriveFiles(
+  private Version.Builder deriveFiles(
       GroupState state,
       Version position,
       PendingVersion pending,
       RoundInputs round,
       Consumer<BlobRef> inputListener)
       throws IOException, InterruptedException {
-    RoundSpec spec = round.manifest().getSpec();
-    Future<BlobRef> packedAggregate =
-        startPut(output -> PackedAggregate.write(output, spec, round.aggregate()), inputListener);
     Future<BlobRef> aggregate =
         THREADS.submit(() -> VersionFiles.computeReference(round::writeAggregate));
     Future<BlobRef> keySum = startPut(pending.getKeySum().getFile()::writeTo, inputListener);
@@ -253,12 +248,10 @@ public final class VersionDeriver {
         position.toBuilder().setSiteCount(round.manifest().getHeaders().size());
     derivedFiles.deriveModel(state, round, version);
     return version
-        .setPackedAggregate(TaskFailures.awaitResult(packedAggregate))
         .setAggregate(TaskFailures.awaitResult(aggregate))
         .setKeySum(TaskFailures.awaitResult(keySum))
         .setManifest(TaskFailures.awaitResult(manifest))
-        .setApprovals(TaskFailures.awaitResult(approvals))
-        .build();
+        .setApprovals(TaskFailures.awaitResult(approvals));
   }
 
   private Future<BlobRef> startPut(DurableFiles.Writer content, Consumer<BlobRef> listener) {

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.versions;
 
+import org.nareva.protocol.v1.Approvals;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -78,7 +79,7 @@ public final class VersionWriter {
   /** Saves the version of the sealed round of {@code state}. Only its key sum is replicated. */
   public void saveNext(
       GroupState state,
-      ManifestUnmasking.Outcome outcome,
+      KeySum keySum,
       VersionDeriver.Unmasked unmasked,
       VersionDeriver deriver)
       throws IOException, InterruptedException {
@@ -88,14 +89,8 @@ public final class VersionWriter {
       throw new IOException("roster " + roster.getVersion() + " is not the round's committed one");
     }
     RoundSpec spec = replica.getSpec(round.getSpec());
-    KeySum keySum = createKeySum(outcome);
     Future<Version> derivation =
         VersionFiles.THREADS.submit(() -> deriver.deriveVersion(state, keySum, unmasked));
-    // Followers start to derive on this entry. Without it, they start on the next one.
-    var _ =
-        replica.group.propose(
-            Commands.forRound(round.getNumber()).setAnnounceKeySum(keySum).build().toByteArray(),
-            List.of());
     // A committed record that no majority signs would block every later one.
     try {
       VersionDeriver.verifySummaries(Derivations.getAcceptedSummaries(round), spec, roster);
@@ -109,7 +104,7 @@ public final class VersionWriter {
     if (spec.hasFailureCoordinate()) {
       save.setFailureCount(
           TrainerFailures.readCount(
-              unmasked.aggregate().getValue(spec.getCalibration().dimension()),
+              unmasked.aggregate().values().getValue(spec.getCalibration().dimension()),
               version.getSiteCount(),
               spec.getCalibration(),
               roster.getSettings().budget()));
@@ -117,12 +112,12 @@ public final class VersionWriter {
     replica.commit(save.build());
   }
 
-  public static KeySum createKeySum(ManifestUnmasking.Outcome outcome) throws IOException {
+  public static KeySum createKeySum(int[] values, Approvals approvals) throws IOException {
     ByteString.Output file = ByteString.newOutput();
-    Safetensors.writeInts(file, "key_sum", outcome.keySum());
+    Safetensors.writeInts(file, "key_sum", values);
     return KeySum.newBuilder()
         .setFile(file.toByteString())
-        .setApprovals(outcome.approvals().toByteString())
+        .setApprovals(approvals.toByteString())
         .build();
   }
 
