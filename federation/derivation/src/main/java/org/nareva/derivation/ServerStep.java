@@ -152,7 +152,7 @@ public final class ServerStep {
     return DeltaOptimizer.applyStep(
         previous,
         previousPaths,
-        settings.dimension(),
+        Math.min(settings.dimension(), aggregate.getLength()), // Less only in a warm-up.
         this::openUpdate,
         description,
         nextPaths,

@@ -1,5 +1,19 @@
 package org.nareva.aggregator.unmasking;
 
+import org.nareva.protocol.v1.Version;
+import org.nareva.privacy.Calibration;
+import org.nareva.model.ModelDescription.Privacy;
+import org.nareva.model.ModelFile;
+import org.nareva.derivation.ModelDescriptions;
+import org.nareva.derivation.SuppliedModel;
+import org.nareva.derivation.DeltaOptimizer.ModelPaths;
+import org.nareva.config.Settings;
+import org.nareva.tensors.RiceFile;
+import org.nareva.tensors.ChunkedInts;
+import org.nareva.tensors.IntSource;
+import org.nareva.storage.DurableFiles;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -54,7 +68,9 @@ public final class WarmUp {
     startThread(
         spec -> {
           runSummation(spec);
-          runUnmasking(spec);
+          if (spec.getPaddedLength() > Segment.LENGTH) {
+            runFilePasses(spec, /* hasDelta= */ optimizerState == null);
+          }
           if (optimizerState != null) {
             runServerStep(spec, optimizerState.call());
           }
@@ -92,17 +108,51 @@ public final class WarmUp {
     }
   }
 
-  private void runUnmasking(RoundSpec spec) throws IOException {
-    int length = Math.min(MAX_VALUE_COUNT, spec.getPaddedLength());
-    try (var values = new ScratchInts(VersionDeriver.getScratchDirectory(replica), length)) {
-      int[] residues = sampleResidues(spec, Segment.CHUNK_LENGTH);
-      for (int start = 0; start < length; start += residues.length) {
-        values.write(start, residues, 0, Math.min(residues.length, length - start));
+  private void runFilePasses(RoundSpec spec, boolean hasDelta) throws IOException {
+    Path directory = replica.config.getDataDirectory().resolve("cache/warm-up");
+    try {
+      IntSource aggregate = runUnmasking(spec, Files.createDirectories(directory));
+      Safetensors.writeInts(OutputStream.nullOutputStream(), "aggregate", aggregate);
+      if (hasDelta) {
+        runDeltaStep(spec, aggregate.toArray(), directory);
       }
-      Unmasking.warmUp(values, spec);
-      PackedAggregate.write(OutputStream.nullOutputStream(), spec, values);
-      Safetensors.writeInts(OutputStream.nullOutputStream(), "aggregate", values);
+    } finally {
+      DurableFiles.deleteRecursively(directory);
     }
+  }
+
+  private static IntSource runUnmasking(RoundSpec spec, Path directory) throws IOException {
+    int[] residues = sampleResidues(spec, Segment.CHUNK_LENGTH);
+    var total =
+        new ChunkedInts(
+            Math.min(MAX_VALUE_COUNT, spec.getPaddedLength()),
+            (_, target, offset, count) -> System.arraycopy(residues, 0, target, offset, count));
+    Path file = directory.resolve("aggregate");
+    try (OutputStream output = Files.newOutputStream(file)) {
+      Unmasking.warmUp(total, spec, values -> PackedAggregate.write(output, spec, values));
+    }
+    return RiceFile.scanFile(file, total.length()).openValues(file);
+  }
+
+  private void runDeltaStep(RoundSpec spec, int[] aggregate, Path directory)
+      throws IOException {
+    Settings settings = replica.getRoster().getSettings();
+    var base = new ModelPaths(directory.resolve("weights"), directory.resolve("state"));
+    try (OutputStream weights = Files.newOutputStream(base.weights());
+        OutputStream state = Files.newOutputStream(base.optimizerState())) {
+      ModelFile.write(weights, new float[Math.min(settings.dimension(), aggregate.length)]);
+      SuppliedModel.writeEmptyState(state);
+    }
+    Calibration calibration = spec.getCalibration();
+    var _ =
+        ServerStep.createUnweighted(
+                settings, calibration, aggregate, calibration.floor(), /* remainingRounds= */ 0)
+            .applyDelta(
+                Version.getDefaultInstance(),
+                base,
+                ModelDescriptions.create(replica.getRoster(), Privacy.NOISED),
+                new ModelPaths(directory.resolve("next-weights"), directory.resolve("next-state")),
+                directory.resolve("delta"));
   }
 
   private void runServerStep(RoundSpec spec, FloatTensors previousState) throws IOException {
