@@ -1,6 +1,5 @@
 package org.nareva.simulation;
 
-import org.nareva.documents.testing.TestFederation;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -295,8 +294,13 @@ final class NationalLeader extends Leader {
     int[] aggregate = new int[spec.getPaddedLength()];
     boolean isUnmasked;
     try {
-      int[] total = sumPayloads(round).vector();
-      isUnmasked = TestFederation.unmaskTotal(total, shareSums, spec, headers, aggregate).isPresent();
+      isUnmasked =
+          Unmasking.removeMask(
+              IntSource.wrap(sumPayloads(round).vector()),
+              Unmasking.interpolateKeySums(shareSums, spec).getFirst(),
+              spec,
+              headers,
+              values -> values.read(0, aggregate, 0, aggregate.length));
     } catch (IOException | RefusedException _) {
       isUnmasked = false;
     }
