@@ -14,6 +14,10 @@ import java.util.List;
  */
 final class CompilerOptions {
   private static final String QUIET = "-XX:CompileCommand=quiet";
+
+  /** Once C2 has compiled one by itself, it calls it, and allocates every vector that it passes. */
+  private static final String INLINE_LANES = "-XX:CompileCommand=inline,org/nareva/masking/Lanes.*";
+
   private static final int DEFAULT_C2_NODE_LIMIT = 80_000;
 
   /** C1 compiles early, since interpreted code is slowest when a thread wakes with cold caches. */
@@ -124,12 +128,13 @@ final class CompilerOptions {
     options.addAll(EARLY_C1_OPTIONS);
     NATIONAL_C1_CLASSES.forEach(pattern -> options.add(createNodeLimit(pattern, 1)));
     GENERATED_CLASSES.forEach(pattern -> options.add(createNodeLimit(pattern, 1)));
+    options.add(INLINE_LANES);
     return options;
   }
 
   /** Profiles stay on: the masking code needs them. */
   static List<String> createForSite() {
-    List<String> options = new ArrayList<>(List.of(QUIET, createNodeLimit("*", 1)));
+    List<String> options = new ArrayList<>(List.of(QUIET, INLINE_LANES, createNodeLimit("*", 1)));
     options.addAll(EARLY_C1_OPTIONS);
     // The last matching pattern applies.
     SITE_C2_CLASSES.forEach(

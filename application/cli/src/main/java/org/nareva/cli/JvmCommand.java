@@ -1,5 +1,6 @@
 package org.nareva.cli;
 
+import org.nareva.masking.Segment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -144,6 +145,9 @@ public final class JvmCommand {
         Math.min(
             dimension / VALUES_PER_IO_THREAD,
             role.isAggregator() ? MAX_PARALLEL_STREAMS : Math.min(nodeCount, MAX_PARALLEL_STREAMS));
+    if (role == Role.NATIONAL && dimension > Segment.LENGTH) {
+      streamCount = MAX_PARALLEL_STREAMS; // Most regions send their summaries at once.
+    }
     int ioThreadCount = Math.min(Math.max(sharedThreadCount, streamCount), coreCount / 2);
     int eventLoopCount = Math.max(role.isAggregator() ? 2 : 1, ioThreadCount);
     List<String> options = new ArrayList<>(MODULE_OPTIONS);
@@ -156,7 +160,8 @@ public final class JvmCommand {
     }
     // Loading classes would otherwise cause full collections.
     options.add("-XX:MetaspaceSize=128m");
-    options.add("-Xms48m");
+    // In a smaller heap, a round's segments and vectors start one marking after another.
+    options.add(role == Role.NATIONAL && dimension > Segment.LENGTH ? "-Xms256m" : "-Xms48m");
     options.add("-Xmx" + heapSize / MIB + "m");
     options.add("-XX:MaxDirectMemorySize=" + (1024 + 4 * nodeCount) + "m");
     options.add("-D" + EventLoops.THREAD_COUNT_PROPERTY + "=" + eventLoopCount);
@@ -195,6 +200,7 @@ public final class JvmCommand {
         "-XX:CICompilerCount=2",
         "-XX:ParallelGCThreads=2",
         "-XX:-G1UseConcRefinement", // Its thread wakes up to 20 times a second.
+        "-XX:-ClassUnloadingWithConcurrentMark", // It pauses every marking for 25 ms.
         "-XX:MaxNewSize=32m",
         "-XX:GCTimeRatio=4");
   }

@@ -137,6 +137,7 @@ public final class DeltaOptimizer {
       var nextWeights = new FileFloats(weights.getChannel(), weightsHeader.size(), length);
       SegmentPool.mapInOrder(
           Segment.split(length),
+          HashedFile.MAX_PENDING_COUNT,
           segment -> encodeSegment(segment, nextWeights, state.getChannel()),
           (segment, code) -> {
             weights.completeBytes((long) Float.BYTES * segment.length());

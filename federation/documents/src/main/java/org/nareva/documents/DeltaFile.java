@@ -84,6 +84,7 @@ public final class DeltaFile {
               target.getChannel(), header.getSafetensorsHeader().size(), base.getLength());
       SegmentPool.mapInOrder(
           segments,
+          HashedFile.MAX_PENDING_COUNT,
           segment -> {
             applySegment(segment, readFrame(delta, frames[segment.index()]), base, weights);
             return segment;

@@ -22,6 +22,12 @@ import org.nareva.tensors.ChannelChunks;
  * SHA-256 is serial, so it would otherwise follow the last write. The file is not fsynced.
  */
 public final class HashedFile implements Closeable {
+  /**
+   * Segments in progress for one file. Further ones would only spin on the file's lock, and delay
+   * the prefix that the hash waits for.
+   */
+  public static final int MAX_PENDING_COUNT = 8;
+
   private final FileChannel channel;
   private final MessageDigest digest = Hashes.createDigest();
   private final ByteBuffer buffer = ByteBuffer.allocate(ChannelChunks.MAX_SIZE);

@@ -62,6 +62,7 @@ public final class SumFile {
       ByteBuffer buffer = ByteBuffer.allocate(ChannelChunks.MAX_SIZE);
       SegmentPool.mapInOrder(
           Segment.split(spec.getPaddedLength()),
+          2 * HashedFile.MAX_PENDING_COUNT, // A segment reads many files for the one it writes.
           pass::addSegment,
           (segment, written) -> {
             // The national tier rejects a region whose bytes twice differ from their hash.

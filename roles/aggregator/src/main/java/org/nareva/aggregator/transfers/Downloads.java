@@ -91,7 +91,9 @@ public final class Downloads {
       lease.close();
       throw e;
     }
-    response.setOnReadyThreshold(CHUNK_SIZE);
+    // A version waits for a region's download, so its chunks queue for the event loop.
+    boolean isUrgent = replica.tier == Tier.NATIONAL && request.getForRound();
+    response.setOnReadyThreshold((isUrgent ? 4 : 1) * CHUNK_SIZE);
     response.setOnCancelHandler(stream::release);
     response.setOnReadyHandler(stream::sendAvailable);
     try {

@@ -1,5 +1,12 @@
 package org.nareva.aggregator.unmasking;
 
+import org.nareva.storage.TaskFailures;
+import org.nareva.replication.Futures;
+import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import com.google.protobuf.ByteString;
+import com.google.common.collect.Lists;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -35,6 +42,9 @@ import org.nareva.tensors.ChannelChunks;
 public final class SummarySender {
   /** It is not fsynced, since any leader can write it again. */
   private static final String FILE_NAME = "summary.tmp";
+
+  /** The sites whose shares are read and verified at once. */
+  private static final int SHARE_BATCH_SIZE = 16;
 
   private final LocalReplica replica;
   private final GroupClient national;
@@ -109,14 +119,27 @@ public final class SummarySender {
     MessageDigest digest = BlobId.createDigest();
     sum.moveTotal(round, file, digest);
     long size = spec.getVectorSize(PayloadKind.SUMMARY);
-    // Concatenated bundles are one bundle, so only one site's shares are in memory.
-    for (Child site : Rounds.getAcceptedChildren(round)) {
-      byte[] shares = replica.readShares(site, spec).toByteArray();
+    // Concatenated bundles are one bundle, so only one batch's shares are in memory.
+    for (List<Child> sites : Lists.partition(Rounds.getAcceptedChildren(round), SHARE_BATCH_SIZE)) {
+      byte[] shares = readShares(sites, spec);
       appendShares(file, size, shares);
       digest.update(shares);
       size += shares.length;
     }
     return BlobId.of(digest.digest(), size);
+  }
+
+  private byte[] readShares(List<Child> sites, RoundSpec spec)
+      throws IOException, InterruptedException {
+    List<CompletableFuture<ByteString>> reads =
+        sites.stream()
+            .map(site -> Futures.startTask(() -> replica.readShares(site, spec).toByteString()))
+            .toList();
+    ByteString shares = ByteString.EMPTY;
+    for (Future<ByteString> read : reads) {
+      shares = shares.concat(TaskFailures.awaitResult(read));
+    }
+    return shares.toByteArray();
   }
 
   /** The national tier rejects a region whose bytes twice differ from their hash. */

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.unmasking;
 
+import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.KeySum;
 import org.nareva.protocol.v1.BlobRef;
@@ -67,6 +68,8 @@ public final class VersionPublisher {
   private void unmaskAndSave(GroupState state) throws IOException, InterruptedException {
     Round round = state.getRound();
     long number = round.getNumber();
+    Consumer<BlobRef> inputListener = file -> regions.offerFile(state.getVersionsCount(), file);
+    inputListener.accept(Rosters.getActive(state).getFile());
     long vectorSize = (long) Float.BYTES * replica.getSpec(round.getSpec()).getPaddedLength();
     ManifestUnmasking.Outcome outcome;
     try (ManifestUnmasking unmasking = new ManifestUnmasking(replica, keyHolders, round)) {
@@ -88,7 +91,6 @@ public final class VersionPublisher {
         return;
       }
     }
-    Consumer<BlobRef> inputListener = file -> regions.offerFile(state.getVersionsCount(), file);
     inputListener.accept(outcome.aggregate().file());
     try (var _ = replica.work.startOperation(SAVE_VECTOR_COUNT * vectorSize)) {
       var unmasked = new VersionDeriver.Unmasked(outcome.aggregate(), inputListener);

@@ -1,5 +1,9 @@
 package org.nareva.bench.history;
 
+import java.net.http.HttpResponse.BodySubscribers;
+import java.net.http.HttpResponse.BodyHandler;
+import java.util.function.Consumer;
+import java.io.ByteArrayOutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -44,15 +48,28 @@ public record Replica(String id, String group, URI baseUri, @Nullable String tok
   /** Returns the body of {@code /v1/models/PATH}. {@code timeout} covers the whole body. */
   byte[] fetch(HttpClient client, String path, Duration timeout)
       throws IOException, InterruptedException {
-    var future = client.sendAsync(createRequest(path).build(), BodyHandlers.ofByteArray());
+    var body = new ByteArrayOutputStream();
+    streamBody(client, path, timeout, body::writeBytes);
+    return body.toByteArray();
+  }
+
+  /** As {@link #fetch}, but passes the body's parts to {@code consumer}, in order. */
+  void streamBody(HttpClient client, String path, Duration timeout, Consumer<byte[]> consumer)
+      throws IOException, InterruptedException {
+    BodyHandler<String> handler =
+        info ->
+            info.statusCode() == 200
+                ? BodySubscribers.mapping(
+                    BodySubscribers.ofByteArrayConsumer(part -> part.ifPresent(consumer)), _ -> "")
+                : BodySubscribers.ofString(UTF_8);
+    var future = client.sendAsync(createRequest(path).build(), handler);
     try {
-      HttpResponse<byte[]> response = future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      HttpResponse<String> response = future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
       if (response.statusCode() != 200) {
         throw new IOException(
             "GET %s at %s: status %d: %s"
-                .formatted(path, id, response.statusCode(), new String(response.body(), UTF_8)));
+                .formatted(path, id, response.statusCode(), response.body()));
       }
-      return response.body();
     } catch (ExecutionException | TimeoutException e) {
       throw new IOException("GET " + path + " at " + id + ": " + e, e);
     } finally {

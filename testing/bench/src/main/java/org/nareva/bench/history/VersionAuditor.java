@@ -1,5 +1,8 @@
 package org.nareva.bench.history;
 
+import java.security.MessageDigest;
+import java.util.function.Consumer;
+import java.io.ByteArrayOutputStream;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -43,13 +46,14 @@ final class VersionAuditor {
     requireMatch(recordMatches, replica, number, "record");
     disks.scanNewVersion(version);
 
-    Manifest manifest =
-        Manifest.parseFrom(fetchArtifact(replica, number, "manifest", version.getManifest()));
+    var manifestFile = new ByteArrayOutputStream();
+    fetchArtifact(replica, number, "manifest", version.getManifest(), manifestFile::writeBytes);
+    Manifest manifest = Manifest.parseFrom(manifestFile.toByteArray());
     Map<String, List<HeaderInfo>> headersByRegion = Documents.parseHeadersByRegion(manifest);
     requireMatch(listsSameHeaders(description, headersByRegion), replica, number, "contributions");
-    fetchArtifact(replica, number, "weights", version.getWeights());
-    int[] aggregate =
-        parseAggregate(fetchArtifact(replica, number, "aggregate", version.getAggregate()));
+    fetchArtifact(replica, number, "weights", version.getWeights(), _ -> {});
+    var aggregate = new AggregateFingerprint(recorder.getFingerprint());
+    fetchArtifact(replica, number, "aggregate", version.getAggregate(), aggregate::addBytes);
     ByteString previousHash = version.getPreviousHash();
     recorder.append(
         new VersionAudited(
@@ -61,21 +65,21 @@ final class VersionAuditor {
             Documents.toHex(version.getManifest().getHash()),
             Documents.parseSpec(manifest.getSpec()),
             headersByRegion,
-            recorder.getFingerprint().compute(aggregate)));
+            aggregate.finish()));
   }
 
   void auditWeights(Replica replica, long number) throws IOException, InterruptedException {
     Version version = Version.parseFrom(replica.fetch(client, number + "/record", BASE_TIMEOUT));
-    fetchArtifact(replica, number, "weights", version.getWeights());
+    fetchArtifact(replica, number, "weights", version.getWeights(), _ -> {});
   }
 
-  private byte[] fetchArtifact(Replica replica, long number, String name, BlobRef blob)
+  private void fetchArtifact(
+      Replica replica, long number, String name, BlobRef blob, Consumer<byte[]> consumer)
       throws IOException, InterruptedException {
     Duration timeout = BASE_TIMEOUT.plusSeconds(blob.getSize() / MIN_BYTES_PER_SECOND);
-    byte[] bytes = replica.fetch(client, number + "/" + name, timeout);
-    boolean matches = Documents.computeHash(bytes).equals(Documents.toHex(blob.getHash()));
-    requireMatch(matches, replica, number, name);
-    return bytes;
+    MessageDigest digest = Documents.createDigest();
+    replica.streamBody(client, number + "/" + name, timeout, consumer.andThen(digest::update));
+    requireMatch(blob.getHash().equals(ByteString.copyFrom(digest.digest())), replica, number, name);
   }
 
   private void requireMatch(boolean matches, Replica replica, long number, String artifact)
@@ -101,17 +105,5 @@ final class VersionAuditor {
             .map(HeaderInfo::hash)
             .sorted()
             .toList());
-  }
-
-  /** Reads the I32 tensor "aggregate" of a safetensors file. */
-  private static int[] parseAggregate(byte[] file) {
-    ByteBuffer buffer = ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN);
-    int headerSize = Math.toIntExact(buffer.getLong());
-    JsonNode offsets =
-        History.MAPPER.readTree(file, Long.BYTES, headerSize).requiredAt("/aggregate/data_offsets");
-    int start = offsets.required(0).asInt();
-    int[] values = new int[(offsets.required(1).asInt() - start) / Integer.BYTES];
-    buffer.position(Long.BYTES + headerSize + start).asIntBuffer().get(values);
-    return values;
   }
 }

@@ -20,10 +20,12 @@ import org.nareva.privacy.SizeClasses;
 /** Refuses the part of a workload that this machine cannot hold, before any process starts. */
 final class ResourceCheck {
   private static final double JVM_BYTES = 200 << 20;
-  private static final double VERSION_BYTES_PER_VALUE = 3;
+
+  /** A site's dense model, and its successor while a delta is applied. */
+  private static final double DENSE_SITE_BYTES_PER_VALUE = 8;
 
   /** Version 0, and the cached files of the newest versions. */
-  private static final double MODEL_BYTES_PER_VALUE = 32;
+  private static final double MODEL_BYTES_PER_VALUE = 20;
 
   private ResourceCheck() {}
 
@@ -69,9 +71,8 @@ final class ResourceCheck {
     long vectorCount =
         switch (plan.role()) {
           case SITE -> workload.hasStreamingTrainer() ? 0 : 3L * computingCount;
-          case REGION -> 3;
-          case NATIONAL -> 10;
-          case KEY_HOLDER, OPERATOR -> 0;
+          case NATIONAL -> workload.hasStreamingTrainer() ? 0 : 10;
+          case REGION, KEY_HOLDER, OPERATOR -> 0;
         };
     return vectorCount * Integer.BYTES * workload.dimension();
   }
@@ -81,17 +82,18 @@ final class ResourceCheck {
     double payloadBytesPerValue = calibration.uploadBits() / 8.0;
     double summaryBytesPerValue = Math.log(calibration.modulus()) / Math.log(256);
     return switch (plan.role()) {
-      case SITE -> plan.nodeIds().size() * payloadBytesPerValue;
+      case SITE ->
+          plan.nodeIds().size()
+              * (workload.hasStreamingTrainer() ? DENSE_SITE_BYTES_PER_VALUE : payloadBytesPerValue);
       case REGION ->
           payloadBytesPerValue
               * IntStream.range(0, workload.regions().size())
                   .filter(region -> SiteIndex.formatRegionId(region).equals(plan.groupId()))
                   .map(workload.regions()::get)
                   .sum();
+      // A packed aggregate is smaller than a summary.
       case NATIONAL ->
-          MODEL_BYTES_PER_VALUE
-              + workload.rounds() * VERSION_BYTES_PER_VALUE
-              + workload.regions().size() * summaryBytesPerValue;
+          MODEL_BYTES_PER_VALUE + (workload.rounds() + workload.regions().size()) * summaryBytesPerValue;
       case KEY_HOLDER, OPERATOR -> 0;
     };
   }
