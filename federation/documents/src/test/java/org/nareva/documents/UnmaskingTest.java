@@ -1,5 +1,9 @@
 package org.nareva.documents;
 
+import org.nareva.masking.Segment;
+import java.util.Arrays;
+import java.nio.file.Files;
+import java.io.OutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nareva.documents.testing.TestFederation.MODEL_HASH;
@@ -111,6 +115,34 @@ class UnmaskingTest {
     headers = headers.subList(0, 8);
 
     assertThat(unmask()).isEmpty();
+  }
+
+  @Test
+  void packsSeveralSegmentsAsTheyAreUnmasked(@TempDir Path directory) throws IOException {
+    var federation = new TestFederation(directory, Segment.LENGTH + 40_000, 8, List.of(8));
+    RoundSpec largeSpec = federation.createSpec(1, MODEL_HASH, federation.createRoundKeys(1));
+    List<Contribution> large = federation.createContributions(largeSpec);
+    int[] largeKeySum = new int[Ring.DEGREE];
+    large.forEach(c -> Vectors.add(largeSpec.getModulus(), largeKeySum, 0, c.key(), 0, Ring.DEGREE));
+    IntSource total = IntSource.wrap(sumMasked(largeSpec, large));
+    Path file = directory.resolve("aggregate");
+
+    try (OutputStream output = Files.newOutputStream(file)) {
+      Unmasking.AggregateReader packer = values -> PackedAggregate.write(output, largeSpec, values);
+      assertThat(Unmasking.removeMask(total, largeKeySum, largeSpec, getHeaders(large), packer))
+          .isTrue();
+    }
+
+    int[] stored = PackedAggregate.open(file, largeSpec).toArray();
+    assertThat(Arrays.mismatch(stored, TestFederation.sumReleases(large))).isEqualTo(-1);
+  }
+
+  @Test
+  void readerThatSkipsValuesFailsTheFingerprint() {
+    assertThatThrownBy(
+            () -> Unmasking.removeMask(IntSource.wrap(maskedTotal), keySum, spec, headers, _ -> {}))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("fingerprint");
   }
 
   private Optional<int[]> unmask() throws IOException {
