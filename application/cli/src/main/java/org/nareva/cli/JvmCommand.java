@@ -1,6 +1,5 @@
 package org.nareva.cli;
 
-import org.nareva.masking.Segment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import org.nareva.config.PrivacyUnit;
 import org.nareva.config.Role;
 import org.nareva.config.Settings;
 import org.nareva.derivation.SuppliedModel;
+import org.nareva.masking.Segment;
 import org.nareva.records.EncodedRecords;
 import org.nareva.tensors.SegmentPool;
 import org.nareva.transport.EventLoops;

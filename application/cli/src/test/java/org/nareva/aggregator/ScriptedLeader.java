@@ -1,9 +1,5 @@
 package org.nareva.aggregator;
 
-import org.nareva.aggregator.versions.StoredAggregate;
-import org.nareva.documents.PackedAggregate;
-import org.nareva.storage.BlobId;
-import org.nareva.protocol.v1.Approvals;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -24,21 +20,25 @@ import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.KeySum;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.aggregator.versions.StoredAggregate;
 import org.nareva.aggregator.versions.VersionDeriver;
 import org.nareva.aggregator.versions.VersionWriter;
 import org.nareva.client.Blobs;
 import org.nareva.config.Identity;
 import org.nareva.documents.OperatorApprovals;
+import org.nareva.documents.PackedAggregate;
 import org.nareva.documents.PayloadFormat;
 import org.nareva.documents.PayloadKind;
 import org.nareva.documents.RoundSpec;
 import org.nareva.masking.Fingerprint;
 import org.nareva.model.ModelFile;
 import org.nareva.protocol.Hashes;
+import org.nareva.protocol.v1.Approvals;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.Version;
+import org.nareva.storage.BlobId;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
@@ -92,14 +92,15 @@ public final class ScriptedLeader {
     } else if (forgery == Forgery.KEY_SUM) {
       keyValues[0] = spec.getModulus().reduce(keyValues[0] + 1L);
     }
-    KeySum keySum = VersionWriter.createKeySum(keyValues, Approvals.parseFrom(outcome.keySum().getApprovals()));
+    KeySum keySum =
+        VersionWriter.createKeySum(keyValues, Approvals.parseFrom(outcome.keySum().getApprovals()));
     IntSource values = IntSource.wrap(aggregate);
-    BlobId packed = replica.getPayloads().put(output -> PackedAggregate.write(output, spec, values));
+    BlobId packed =
+        replica.getPayloads().put(output -> PackedAggregate.write(output, spec, values));
     var stored = new StoredAggregate(Blobs.toRef(packed), values);
     Version.Builder version =
         deriver
-            .deriveVersion(
-                state, keySum, new VersionDeriver.Unmasked(stored, _ -> {}))
+            .deriveVersion(state, keySum, new VersionDeriver.Unmasked(stored, _ -> {}))
             .toBuilder();
     Version initial = Rounds.parseVersion(state.getVersions(0));
     if (forgery == Forgery.WEIGHTS) {

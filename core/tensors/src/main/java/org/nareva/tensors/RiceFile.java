@@ -1,6 +1,5 @@
 package org.nareva.tensors;
 
-import java.util.zip.CRC32C;
 import static org.nareva.masking.Segment.CHUNK_LENGTH;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.nareva.masking.Segment;
 
 /** The index of a file that holds a vector of any length as blocks of {@link RiceCode}. */
@@ -79,7 +79,9 @@ public final class RiceFile {
     return index;
   }
 
-  /** Each read of the result opens {@code file}, and fails if it no longer has the indexed bytes. */
+  /**
+   * Each read of the result opens {@code file}, and fails if it no longer has the indexed bytes.
+   */
   public IntSource openValues(Path file) {
     return new ChunkedInts(
         valueCount,

@@ -1,14 +1,12 @@
 package org.nareva.documents;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Objects;
-import org.nareva.tensors.ChunkedInts;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.nareva.config.Roster;
@@ -20,6 +18,7 @@ import org.nareva.masking.Segment;
 import org.nareva.masking.Shamir;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.tensors.ChunkedInts;
 import org.nareva.tensors.IntSource;
 import org.nareva.tensors.SegmentPool;
 
@@ -209,7 +208,9 @@ public final class Unmasking {
         spec.getPaddedLength());
   }
 
-  /** Returns the distinct key sums of all sets of 5 well-formed share sums: one if all are correct. */
+  /**
+   * Returns the distinct key sums of all sets of 5 well-formed share sums: one if all are correct.
+   */
   public static List<int[]> interpolateKeySums(
       Map<Integer, int[]> shareSumsByPoint, RoundSpec spec) {
     List<Integer> points = new ArrayList<>();

@@ -1,9 +1,5 @@
 package org.nareva.documents;
 
-import org.nareva.masking.Segment;
-import java.util.Arrays;
-import java.nio.file.Files;
-import java.io.OutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nareva.documents.testing.TestFederation.MODEL_HASH;
@@ -12,7 +8,10 @@ import static org.nareva.documents.testing.TestFederation.getHeaders;
 import static org.nareva.documents.testing.TestFederation.sumMasked;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.nareva.documents.testing.TestFederation;
 import org.nareva.documents.testing.TestFederation.Contribution;
 import org.nareva.masking.Ring;
+import org.nareva.masking.Segment;
 import org.nareva.masking.Vectors;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Header;
@@ -123,7 +123,8 @@ class UnmaskingTest {
     RoundSpec largeSpec = federation.createSpec(1, MODEL_HASH, federation.createRoundKeys(1));
     List<Contribution> large = federation.createContributions(largeSpec);
     int[] largeKeySum = new int[Ring.DEGREE];
-    large.forEach(c -> Vectors.add(largeSpec.getModulus(), largeKeySum, 0, c.key(), 0, Ring.DEGREE));
+    large.forEach(
+        c -> Vectors.add(largeSpec.getModulus(), largeKeySum, 0, c.key(), 0, Ring.DEGREE));
     IntSource total = IntSource.wrap(sumMasked(largeSpec, large));
     Path file = directory.resolve("aggregate");
 

@@ -17,7 +17,6 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.nareva.documents.Unmasking;
 import org.nareva.documents.testing.TestFederation;
 import org.nareva.documents.testing.TestFederation.Contribution;
 import org.nareva.protocol.Hashes;
@@ -26,7 +25,6 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ShareDelivery;
 import org.nareva.protocol.v1.ShareSum;
 import org.nareva.protocol.v1.Signed;
-import org.nareva.tensors.IntSource;
 
 /** Rounds with an honest aggregator. The floor is 12 of 18 sites. */
 class KeyHolderStateTest {

@@ -1,8 +1,5 @@
 package org.nareva.documents.testing;
 
-import org.nareva.tensors.IntSource;
-import org.nareva.documents.Unmasking;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -15,6 +12,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -32,6 +30,7 @@ import org.nareva.documents.RoundKeys;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.ShareSealing;
 import org.nareva.documents.SiteHeader;
+import org.nareva.documents.Unmasking;
 import org.nareva.masking.Keystream;
 import org.nareva.masking.Mask;
 import org.nareva.masking.Vectors;
@@ -47,6 +46,7 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SiteShares;
+import org.nareva.tensors.IntSource;
 
 /** A provisioned federation, and the documents that its honest members would create. */
 public final class TestFederation {

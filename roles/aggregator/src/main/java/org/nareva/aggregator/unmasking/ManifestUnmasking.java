@@ -1,14 +1,11 @@
 package org.nareva.aggregator.unmasking;
 
-import org.nareva.aggregator.versions.VersionWriter;
-import org.nareva.aggregator.versions.StoredAggregate;
-import org.nareva.aggregator.v1.KeySum;
-import java.util.HashSet;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,7 +21,10 @@ import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.KeySum;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.aggregator.versions.StoredAggregate;
+import org.nareva.aggregator.versions.VersionWriter;
 import org.nareva.config.Member;
 import org.nareva.config.Roster;
 import org.nareva.documents.HolderKey;

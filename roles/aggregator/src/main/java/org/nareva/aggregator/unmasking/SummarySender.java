@@ -1,15 +1,10 @@
 package org.nareva.aggregator.unmasking;
 
-import org.nareva.storage.TaskFailures;
-import org.nareva.replication.Futures;
-import java.util.concurrent.Future;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import com.google.protobuf.ByteString;
-import com.google.common.collect.Lists;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -18,7 +13,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.signing.SummarySignatures;
 import org.nareva.aggregator.state.Commands;
@@ -35,7 +33,9 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaSignature;
+import org.nareva.replication.Futures;
 import org.nareva.storage.BlobId;
+import org.nareva.storage.TaskFailures;
 import org.nareva.tensors.ChannelChunks;
 
 /** Writes a sealed region's summary and delivers it to the national tier. */

@@ -1,24 +1,23 @@
 package org.nareva.aggregator.unmasking;
 
-import org.nareva.aggregator.state.Rosters;
-import org.nareva.aggregator.v1.Command;
-import org.nareva.aggregator.v1.KeySum;
-import org.nareva.protocol.v1.BlobRef;
-import java.util.function.Consumer;
-import java.util.List;
 import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
 import org.nareva.aggregator.copies.RegionUpdates;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.KeySum;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.versions.VersionDeriver;
 import org.nareva.aggregator.versions.VersionWriter;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;
-import org.nareva.tensors.ScratchInts;
 
 /** Unmasks a sealed round and saves its version, or commits its refusal. */
 public final class VersionPublisher {

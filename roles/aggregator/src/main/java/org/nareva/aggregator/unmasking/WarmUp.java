@@ -1,30 +1,21 @@
 package org.nareva.aggregator.unmasking;
 
-import org.nareva.protocol.v1.Version;
-import org.nareva.privacy.Calibration;
-import org.nareva.model.ModelDescription.Privacy;
-import org.nareva.model.ModelFile;
-import org.nareva.derivation.ModelDescriptions;
-import org.nareva.derivation.SuppliedModel;
-import org.nareva.derivation.DeltaOptimizer.ModelPaths;
-import org.nareva.config.Settings;
-import org.nareva.tensors.RiceFile;
-import org.nareva.tensors.ChunkedInts;
-import org.nareva.tensors.IntSource;
-import org.nareva.storage.DurableFiles;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.v1.GroupState;
-import org.nareva.aggregator.versions.VersionDeriver;
+import org.nareva.config.Settings;
+import org.nareva.derivation.DeltaOptimizer.ModelPaths;
+import org.nareva.derivation.ModelDescriptions;
 import org.nareva.derivation.ServerStep;
+import org.nareva.derivation.SuppliedModel;
 import org.nareva.documents.PackedAggregate;
 import org.nareva.documents.PayloadKind;
 import org.nareva.documents.RoundSpec;
@@ -33,10 +24,17 @@ import org.nareva.masking.Mask;
 import org.nareva.masking.Packing;
 import org.nareva.masking.Segment;
 import org.nareva.masking.Vectors;
+import org.nareva.model.ModelDescription.Privacy;
+import org.nareva.model.ModelFile;
 import org.nareva.model.copies.TrainingCopy;
+import org.nareva.privacy.Calibration;
+import org.nareva.protocol.v1.Version;
+import org.nareva.storage.DurableFiles;
+import org.nareva.tensors.ChunkedInts;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.IntSource;
+import org.nareva.tensors.RiceFile;
 import org.nareva.tensors.Safetensors;
-import org.nareva.tensors.ScratchInts;
 
 /**
  * Runs the loops that follow a seal once on random values, while the leader waits for uploads.
@@ -134,8 +132,7 @@ public final class WarmUp {
     return RiceFile.scanFile(file, total.length()).openValues(file);
   }
 
-  private void runDeltaStep(RoundSpec spec, int[] aggregate, Path directory)
-      throws IOException {
+  private void runDeltaStep(RoundSpec spec, int[] aggregate, Path directory) throws IOException {
     Settings settings = replica.getRoster().getSettings();
     var base = new ModelPaths(directory.resolve("weights"), directory.resolve("state"));
     try (OutputStream weights = Files.newOutputStream(base.weights());

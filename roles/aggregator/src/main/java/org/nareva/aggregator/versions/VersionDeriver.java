@@ -5,9 +5,7 @@ import static org.nareva.aggregator.versions.VersionFiles.THREADS;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -28,11 +26,9 @@ import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.Summary;
 import org.nareva.client.Blobs;
 import org.nareva.config.Roster;
-import org.nareva.documents.PackedAggregate;
 import org.nareva.documents.RoundManifest;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.SiteHeader;
-import org.nareva.documents.Unmasking;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
@@ -41,9 +37,7 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.DurableFiles;
 import org.nareva.storage.TaskFailures;
-import org.nareva.tensors.IntSource;
 import org.nareva.tensors.Safetensors;
-import org.nareva.tensors.ScratchInts;
 
 /**
  * Computes a round's version from the regions' summaries, the key sum and the previous optimizer
@@ -78,7 +72,8 @@ public final class VersionDeriver {
   public VersionDeriver(LocalReplica replica) throws IOException {
     this.replica = replica;
     derivedFiles = new DerivedFiles(replica);
-    total = new SummaryTotal(replica.getPayloads(), replica.config.getDataDirectory().resolve("cache"));
+    total =
+        new SummaryTotal(replica.getPayloads(), replica.config.getDataDirectory().resolve("cache"));
   }
 
   /** Returns once this replica has all summaries of the sealed {@code round}. */
@@ -105,7 +100,8 @@ public final class VersionDeriver {
     return total.readTotal(
         spec,
         summaries,
-        masked -> StoredAggregate.unmaskTotal(replica.getPayloads(), masked, values, spec, headers));
+        masked ->
+            StoredAggregate.unmaskTotal(replica.getPayloads(), masked, values, spec, headers));
   }
 
   /** Returns the record of the sealed round of {@code state}. */

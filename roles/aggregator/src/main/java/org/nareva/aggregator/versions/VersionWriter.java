@@ -1,10 +1,8 @@
 package org.nareva.aggregator.versions;
 
-import org.nareva.protocol.v1.Approvals;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import org.nareva.aggregator.group.LocalReplica;
@@ -14,7 +12,6 @@ import org.nareva.aggregator.state.Derivations;
 import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.TrainerFailures;
-import org.nareva.aggregator.unmasking.ManifestUnmasking;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Initialize;
@@ -36,6 +33,7 @@ import org.nareva.model.ServerOptimizer;
 import org.nareva.model.hospital.RiskCalibration;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Approvals;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.TaskFailures;
@@ -78,10 +76,7 @@ public final class VersionWriter {
 
   /** Saves the version of the sealed round of {@code state}. Only its key sum is replicated. */
   public void saveNext(
-      GroupState state,
-      KeySum keySum,
-      VersionDeriver.Unmasked unmasked,
-      VersionDeriver deriver)
+      GroupState state, KeySum keySum, VersionDeriver.Unmasked unmasked, VersionDeriver deriver)
       throws IOException, InterruptedException {
     Round round = state.getRound();
     Roster roster = replica.getRoster();

@@ -1,16 +1,14 @@
 package org.nareva.bench.history;
 
-import java.security.MessageDigest;
-import java.util.function.Consumer;
-import java.io.ByteArrayOutputStream;
 import com.google.protobuf.ByteString;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.http.HttpClient;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.nareva.bench.history.HistoryEvent.ArtifactMismatched;
 import org.nareva.bench.history.HistoryEvent.HeaderInfo;
 import org.nareva.bench.history.HistoryEvent.VersionAudited;
@@ -79,7 +77,8 @@ final class VersionAuditor {
     Duration timeout = BASE_TIMEOUT.plusSeconds(blob.getSize() / MIN_BYTES_PER_SECOND);
     MessageDigest digest = Documents.createDigest();
     replica.streamBody(client, number + "/" + name, timeout, consumer.andThen(digest::update));
-    requireMatch(blob.getHash().equals(ByteString.copyFrom(digest.digest())), replica, number, name);
+    requireMatch(
+        blob.getHash().equals(ByteString.copyFrom(digest.digest())), replica, number, name);
   }
 
   private void requireMatch(boolean matches, Replica replica, long number, String artifact)

@@ -84,7 +84,9 @@ final class ResourceCheck {
     return switch (plan.role()) {
       case SITE ->
           plan.nodeIds().size()
-              * (workload.hasStreamingTrainer() ? DENSE_SITE_BYTES_PER_VALUE : payloadBytesPerValue);
+              * (workload.hasStreamingTrainer()
+                  ? DENSE_SITE_BYTES_PER_VALUE
+                  : payloadBytesPerValue);
       case REGION ->
           payloadBytesPerValue
               * IntStream.range(0, workload.regions().size())
@@ -93,7 +95,8 @@ final class ResourceCheck {
                   .sum();
       // A packed aggregate is smaller than a summary.
       case NATIONAL ->
-          MODEL_BYTES_PER_VALUE + (workload.rounds() + workload.regions().size()) * summaryBytesPerValue;
+          MODEL_BYTES_PER_VALUE
+              + (workload.rounds() + workload.regions().size()) * summaryBytesPerValue;
       case KEY_HOLDER, OPERATOR -> 0;
     };
   }
