@@ -12,7 +12,6 @@ import org.nareva.config.NodeConfig;
 import org.nareva.protocol.v1.Assignment;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChildReport;
-import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.RoundView;
@@ -93,11 +92,6 @@ public final class RegionClient implements Upstream {
   @Override
   public SpendRecord getSpend(ByteString nonce) throws InterruptedException {
     return callAssignee(group -> group.getSpend(nonce));
-  }
-
-  @Override
-  public long requestGrant(GrantRequest request) throws InterruptedException {
-    return callAssignee(group -> group.requestGrant(request));
   }
 
   @Override

@@ -15,7 +15,9 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -39,8 +41,8 @@ import org.nareva.bench.history.HistoryEvent.UploadStarted;
 import org.nareva.config.NodeConfig;
 import org.nareva.model.Trainer;
 import org.nareva.model.patient.PatientTrainer;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Grant;
-import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.Reservation;
@@ -75,6 +77,9 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
 
   /** The time from which each grant's age counts, by the time of its arrival. */
   private final NavigableMap<Long, Long> grantStartMillis = new TreeMap<>();
+
+  /** The time of each report with a request for {@code grantedRound}, by its sent_at_nanos. */
+  private final Map<Long, Long> requestMillis = new HashMap<>();
 
   private boolean hasPassedTrial;
   private @Nullable Signed lastOffered;
@@ -177,8 +182,13 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
         HeaderInfo header = Documents.parseHeader(call.header);
         recorder.append(new OfferSent(site, offer.getRound(), header, isInLedger(call.header)));
       }
-    } else if (request instanceof GrantRequest grant) {
-      call.round = grant.getRound();
+    } else if (request instanceof ChildReport report && report.hasGrantRequest()) {
+      if (grantedRound != report.getGrantRequest().getRound()) {
+        grantedRound = report.getGrantRequest().getRound();
+        grantStartMillis.clear();
+        requestMillis.clear();
+      }
+      requestMillis.put(report.getSentAtNanos(), System.currentTimeMillis());
     } else if (request instanceof UploadChunk chunk) {
       if (!call.uploading) {
         startUpload(call, chunk);
@@ -228,6 +238,9 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   private synchronized void recordResponse(ObservedCall<?, ?> call, Object response)
       throws IOException {
     if (response instanceof RoundView view) {
+      if (view.getGrant().getValidityMillis() > 0) {
+        recordGrant(view.getGrant());
+      }
       if (view.getAssignment().getNumber() > assignment) {
         assignment = view.getAssignment().getNumber();
         recorder.append(new RegionMoved(site, view.getRound(), assignment));
@@ -243,19 +256,22 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
       if (reservation.hasReceipt()) {
         recordReceipt(reservation.getReceipt());
       }
-    } else if (response instanceof Grant grant) {
-      if (grantedRound != call.round) {
-        grantStartMillis.clear();
-      }
-      grantedRound = call.round;
-      // The validity counts from the request, so a grant that is delayed in transit arrives old.
-      long arrivalMillis = System.currentTimeMillis();
-      long expiryMillis = call.startMillis + grant.getValidityMillis();
-      grantStartMillis.put(arrivalMillis, Math.min(arrivalMillis, expiryMillis - MAX_LEASE_MILLIS));
     } else if (response instanceof TrialReply) {
       hasPassedTrial = true;
     } else if (response instanceof Receipt receipt) {
       recordReceipt(receipt);
+    }
+  }
+
+  /**
+   * The validity counts from the echoed report, so a grant that is delayed in transit arrives old.
+   */
+  private void recordGrant(Grant grant) {
+    Long sentAtMillis = requestMillis.get(grant.getReportSentAtNanos());
+    if (sentAtMillis != null && grant.getRound() == grantedRound) {
+      long arrivalMillis = System.currentTimeMillis();
+      long expiryMillis = sentAtMillis + grant.getValidityMillis();
+      grantStartMillis.put(arrivalMillis, Math.min(arrivalMillis, expiryMillis - MAX_LEASE_MILLIS));
     }
   }
 
@@ -267,7 +283,6 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
 
   /** The fields are guarded by the observer's lock. */
   private final class ObservedCall<Q, R> extends SimpleForwardingClientCall<Q, R> {
-    private final long startMillis = System.currentTimeMillis();
     private @Nullable Signed header;
     private boolean uploading;
     private long round;
