@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -29,6 +30,7 @@ import org.nareva.documents.RoundKeys;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.ShareSealing;
 import org.nareva.documents.SiteHeader;
+import org.nareva.documents.Unmasking;
 import org.nareva.masking.Keystream;
 import org.nareva.masking.Mask;
 import org.nareva.masking.Vectors;
@@ -44,6 +46,7 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SiteShares;
+import org.nareva.tensors.IntSource;
 
 /** A provisioned federation, and the documents that its honest members would create. */
 public final class TestFederation {
@@ -205,6 +208,23 @@ public final class TestFederation {
     return IntStream.range(0, contributions.getFirst().release().length)
         .map(index -> contributions.stream().mapToInt(c -> c.release()[index]).sum())
         .toArray();
+  }
+
+  /** Returns the first key sum that unmasks {@code maskedTotal}, and fills {@code aggregate}. */
+  public static Optional<int[]> unmaskTotal(
+      int[] maskedTotal,
+      Map<Integer, int[]> shareSums,
+      RoundSpec spec,
+      List<Header> headers,
+      int[] aggregate)
+      throws IOException {
+    Unmasking.AggregateReader reader = values -> values.read(0, aggregate, 0, aggregate.length);
+    for (int[] keySum : Unmasking.interpolateKeySums(shareSums, spec)) {
+      if (Unmasking.removeMask(IntSource.wrap(maskedTotal), keySum, spec, headers, reader)) {
+        return Optional.of(keySum);
+      }
+    }
+    return Optional.empty();
   }
 
   public static void assertRefused(Reason expected, ThrowingCallable call) {
