@@ -48,7 +48,7 @@ public final class AppliedState implements ReplicatedState {
   /** Raised by every command and leadership change. */
   public final Signal stateChanged = new Signal();
 
-  /** Raised only when the round, its phase, the rosters or the leadership changes. */
+  /** Raised only when the round, its phase, the rosters, the served head or the leader changes. */
   public final Signal viewChanged = new Signal();
 
   /** The input files that this leader has stored for the version that it is about to commit. */
@@ -65,6 +65,7 @@ public final class AppliedState implements ReplicatedState {
   private volatile Supplier<byte[]> attachmentSource = () -> new byte[0];
   private volatile Consumer<byte[]> attachmentSink = _ -> {};
   private volatile boolean hasConfirmedTerm;
+  private volatile long appliedAtNanos = System.nanoTime();
   private final Object timesLock = new Object();
   private volatile TimedState current = new TimedState(GroupTransitions.INITIAL_STATE, 0, 0);
 
@@ -81,6 +82,11 @@ public final class AppliedState implements ReplicatedState {
 
   public TimedState getCurrent() {
     return current;
+  }
+
+  /** Returns the {@link System#nanoTime} at which this replica applied its last entry. */
+  public long getAppliedAtNanos() {
+    return appliedAtNanos;
   }
 
   /** Adopts a leader's times where they are earlier, if this replica is in that round and phase. */
@@ -109,6 +115,7 @@ public final class AppliedState implements ReplicatedState {
 
   @Override
   public byte[] apply(byte[] bytes) {
+    appliedAtNanos = System.nanoTime();
     try (var _ = work.startOperation(bytes.length)) {
       ByteString entry = ByteString.copyFrom(bytes);
       Command command = Rounds.parseCommitted(Command.parser(), entry);
@@ -296,6 +303,7 @@ public final class AppliedState implements ReplicatedState {
     stateChanged.raise();
     if (newPhase
         || next.getRostersCount() != knownRosterCount
+        || !next.getRecovery().getServed().equals(previous.state().getRecovery().getServed())
         || !listPhases(next).equals(listPhases(previous.state()))) {
       viewChanged.raise();
     }

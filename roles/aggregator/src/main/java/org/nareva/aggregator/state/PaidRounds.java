@@ -7,7 +7,6 @@ import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.WastedRounds;
 import org.nareva.config.Roster;
-import org.nareva.documents.SiteHeader;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 
@@ -68,8 +67,7 @@ public final class PaidRounds {
 
   /** Returns whether the national tier has recorded a site's release in its current round. */
   static boolean hasRecordedHeader(GroupState state) {
-    return state.getHighestHeaders().getBySiteMap().values().stream()
-        .anyMatch(header -> SiteHeader.parse(header).getRound() == state.getRound().getNumber());
+    return state.getHighestHeaders().getLastRound() == state.getRound().getNumber();
   }
 
   /** Returns a region's wasted rounds, including its current {@code round} once that has ended. */
