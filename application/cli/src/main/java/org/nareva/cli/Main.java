@@ -1,6 +1,5 @@
 package org.nareva.cli;
 
-import org.nareva.cli.task.TaskCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -26,6 +25,7 @@ import org.nareva.cli.operator.ReseedCommand;
 import org.nareva.cli.operator.StatusCommand;
 import org.nareva.cli.records.RecordsCommand;
 import org.nareva.cli.simulate.SimulateCommand;
+import org.nareva.cli.task.TaskCommand;
 import org.nareva.monitoring.JsonLogs;
 import org.nareva.monitoring.LibraryLogHandler;
 import org.nareva.protocol.SoftwareVersion;
@@ -59,7 +59,7 @@ import picocli.CommandLine.ParameterException;
       StatusCommand.class,
       RecordsCommand.class,
       TaskCommand.class,
-ModelCommand.class,
+      ModelCommand.class,
       PrivacyCommand.class,
       LedgerCommand.class,
       BackupCommand.class,

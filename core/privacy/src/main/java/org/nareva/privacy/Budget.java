@@ -44,7 +44,9 @@ public record Budget(double epsilon, double delta, long plannedRounds, double sh
   }
 
   private static long applyShare(long cap, double share) {
-    return share == 1 ? cap : BigDecimal.valueOf(share).multiply(BigDecimal.valueOf(cap)).longValue();
+    return share == 1
+        ? cap
+        : BigDecimal.valueOf(share).multiply(BigDecimal.valueOf(cap)).longValue();
   }
 
   /** Returns the most that the site may spend in total. */

@@ -53,25 +53,33 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
                     table.get("planned_rounds").asLong(),
                     table.get("share").asDouble()));
     Duration period =
-        root.readTable("schedule", table -> table.get("period", TomlValue::asDuration, shared.schedule().period()));
+        root.readTable(
+            "schedule",
+            table -> table.get("period", TomlValue::asDuration, shared.schedule().period()));
     return read(
         root,
         roster.getFederation(),
         roster.getSites().size(),
         new Privacy(budget, shared.minSites(), shared.floorFraction(), shared.unit()),
-        new Schedule(period, shared.schedule().deadline(), shared.schedule().grace(), null, null, 0, false),
+        new Schedule(
+            period, shared.schedule().deadline(), shared.schedule().grace(), null, null, 0, false),
         /* previous= */ null);
   }
 
   private static FederationTerms read(
-      TomlTable root, String name, int siteCount, Privacy privacy, Schedule schedule, @Nullable Settings previous) {
+      TomlTable root,
+      String name,
+      int siteCount,
+      Privacy privacy,
+      Schedule schedule,
+      @Nullable Settings previous) {
     Optimizer builtInOptimizer =
         privacy.unit() == PrivacyUnit.PATIENT ? Optimizer.NEWTON : Optimizer.CALIBRATED;
     Optimizer defaultOptimizer =
         root.find("trainer").isPresent() ? Optimizer.AVERAGING : builtInOptimizer;
     Optimizer optimizer = previous == null ? defaultOptimizer : previous.optimizer();
     Model model = root.readTable("model", table -> readModel(table, siteCount, privacy, optimizer));
-    
+
     TensorInfo initial =
         previous == null && model.initial() != null ? model.initial().tensors() : null;
     try {
@@ -132,7 +140,11 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
   }
 
   private static Settings readSettings(
-      TomlTable root, Privacy privacy, Model model, @Nullable RecordSchema records, Schedule schedule) {
+      TomlTable root,
+      Privacy privacy,
+      Model model,
+      @Nullable RecordSchema records,
+      Schedule schedule) {
     return new Settings(
         model.dimension(),
         privacy.budget(),
@@ -142,7 +154,8 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
         model.serverRate(),
         model.optimizer(),
         root.get("training", value -> value.bind(TrainingSettings.class), TrainingSettings.DEFAULT),
-        records, schedule,
+        records,
+        schedule,
         model.initial() == null ? null : model.initial().sha256(),
         privacy.unit(),
         /* wideSums= */ false);
@@ -215,7 +228,7 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
             table.get("epsilon", TomlValue::asDouble, defaults.epsilon()),
             table.get("delta", TomlValue::asDouble, defaults.delta()),
             table.get("planned_rounds", TomlValue::asLong, defaults.plannedRounds()),
-table.get("share", TomlValue::asDouble, 1.0)),
+            table.get("share", TomlValue::asDouble, 1.0)),
         table.get("min_sites", TomlValue::asInt, Math.ceilDiv(siteCount, 2)),
         table.get("floor_fraction", TomlValue::asDouble, Settings.DEFAULT_FLOOR_FRACTION),
         PrivacyUnit.readFrom(table));

@@ -21,7 +21,8 @@ import org.nareva.protocol.v1.Signed;
  * @param maxPatientCount a site's size class under the patient unit, or 0 if it declares none
  * @param apiAddress present for aggregators and key holders
  * @param raftAddress present for aggregators
- * @param formerSigningKeys the keys that a site had in earlier rosters, or an operator since its last revocation
+ * @param formerSigningKeys the keys that a site had in earlier rosters, or an operator since its
+ *     last revocation
  */
 public record Member(
     String id,

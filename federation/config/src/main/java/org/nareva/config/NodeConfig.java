@@ -1,6 +1,5 @@
 package org.nareva.config;
 
-import org.nareva.protocol.v1.Signed;
 import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.nareva.protocol.v1.Signed;
 
 /**
  * One node's configuration file, keys and roster. Thread-safe.
@@ -61,7 +61,7 @@ public final class NodeConfig {
     base = this;
     taskDefinition = Signed.getDefaultInstance();
     peers = new PeerObservations();
-this.file = file.toAbsolutePath().normalize();
+    this.file = file.toAbsolutePath().normalize();
     directory = new NodeDirectory(this.file, table);
     RosterState state = directory.loadRosters();
     Roster roster = state.active().roster();
@@ -112,16 +112,19 @@ this.file = file.toAbsolutePath().normalize();
   }
 
   /**
-   * Returns this configuration with a task's settings, and with the limits, records and trainer of the
-   * site's {@code rule}.
+   * Returns this configuration with a task's settings, and with the limits, records and trainer of
+   * the site's {@code rule}.
    */
   public NodeConfig selectTask(Task task, @Nullable TaskRule rule) {
     return new NodeConfig(base, task.signed(), rule);
   }
 
-  /** As {@link #selectTask(Task, TaskRule)}, under the policy that this node started with, if any. */
+  /**
+   * As {@link #selectTask(Task, TaskRule)}, under the policy that this node started with, if any.
+   */
   public NodeConfig selectTask(Task task) {
-    return selectTask(task, base.policy == null ? null : base.policy.findTaskRule(task.getId()).orElse(null));
+    return selectTask(
+        task, base.policy == null ? null : base.policy.findTaskRule(task.getId()).orElse(null));
   }
 
   public NodeConfig selectFirstTask() {
@@ -130,7 +133,10 @@ this.file = file.toAbsolutePath().normalize();
 
   /** Returns the directory of a site's models, snapshots and trainer logs for the selected task. */
   public Path getTaskDirectory() {
-    return getRoster().findTask().map(task -> getTasksDirectory().resolve(task.getId())).orElse(getDataDirectory());
+    return getRoster()
+        .findTask()
+        .map(task -> getTasksDirectory().resolve(task.getId()))
+        .orElse(getDataDirectory());
   }
 
   /** Returns the parent of the directories of all tasks but the first. */
@@ -286,7 +292,7 @@ this.file = file.toAbsolutePath().normalize();
   public Optional<InitialModel> readInitialModel() {
     return Optional.ofNullable(getRoster().getSettings().initialModelSha256())
         .filter(_ -> getRoster().findTask().isEmpty())
-.map(sha256 -> InitialModel.readVerified(initialModelFile, sha256));
+        .map(sha256 -> InitialModel.readVerified(initialModelFile, sha256));
   }
 
   /** Returns where the initial model is, if this node has it. */

@@ -1,10 +1,9 @@
 package org.nareva.config;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.security.cert.X509Certificate;
@@ -19,6 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
+import org.jspecify.annotations.Nullable;
 import org.nareva.privacy.SizeClasses;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Revocation;
@@ -48,7 +48,7 @@ public final class Roster {
   private static final int MAX_NAME_SIZE = 128;
 
   private static final int MAX_TASK_VIEW_COUNT = 256;
-private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 2;
   private static final String DOMAIN = "nareva.roster.v1";
 
   private final Signed signed;
@@ -116,8 +116,8 @@ private static final int FORMAT_VERSION = 2;
     settings = Mappers.JSON.readValue(document.getSettingsJson(), Settings.class);
     members = document.getMembersList().stream().map(Member::fromMessage).toList();
     membersById = new HashMap<>();
-membersByCertificate = new HashMap<>();
-Set<ByteString> signingKeys = new HashSet<>();
+    membersByCertificate = new HashMap<>();
+    Set<ByteString> signingKeys = new HashSet<>();
     for (Member member : members) {
       ConfigException.require(
           membersById.put(member.id(), member) == null
@@ -186,7 +186,9 @@ Set<ByteString> signingKeys = new HashSet<>();
   public Roster selectTask(Signed definition) {
     return definition.getBody().isEmpty()
         ? base
-        : taskViews.asMap().computeIfAbsent(definition, _ -> new Roster(base, Task.parse(definition)));
+        : taskViews
+            .asMap()
+            .computeIfAbsent(definition, _ -> new Roster(base, Task.parse(definition)));
   }
 
   /** Returns the selected task, unless that is the first. */
@@ -209,7 +211,8 @@ Set<ByteString> signingKeys = new HashSet<>();
 
   /** Throws {@link ConfigException} unless the selected task may be added under this roster. */
   public void requireValidTask() {
-    ConfigException.require(isTaskAuthorized, "no operator of roster %d has signed the task", version);
+    ConfigException.require(
+        isTaskAuthorized, "no operator of roster %d has signed the task", version);
     int limit = base.settings.getMaxTaskDimension(settings);
     ConfigException.require(
         settings.dimension() <= limit,

@@ -213,7 +213,8 @@ public final class RosterDraft {
             .setMaxPatients(current.maxPatientCount())
             .clearFormerSigningKeys();
     // An operator's former keys verify its tasks, which a revocation ends.
-if (current.role() == Role.SITE || (current.role() == Role.OPERATOR && !next.isRevoked())) { message
+    if (current.role() == Role.SITE || (current.role() == Role.OPERATOR && !next.isRevoked())) {
+      message
           .addAllFormerSigningKeys(current.formerSigningKeys())
           .addFormerSigningKeys(current.signingKey());
     }

@@ -187,7 +187,9 @@ public record Settings(
     return Math.max(dimension, MAX_FILE_TASK_DIMENSION);
   }
 
-  /** Returns the limit for {@code task}. Nodes size their heaps for the first task when they start. */
+  /**
+   * Returns the limit for {@code task}. Nodes size their heaps for the first task when they start.
+   */
   int getMaxTaskDimension(Settings task) {
     if (task.hasOwnModel()) {
       return getMaxTaskDimension();

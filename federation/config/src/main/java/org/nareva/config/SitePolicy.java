@@ -1,9 +1,9 @@
 package org.nareva.config;
 
-import java.util.Comparator;
-import java.util.List;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -21,7 +21,12 @@ import org.nareva.privacy.Calibration;
  * @param taskRules the tasks after the first that the site joins
  */
 public record SitePolicy(
-    Budget budget, int minSites, @Nullable Duration trainingDuration, PrivacyUnit unit, boolean trustsTrainerClipping, List<TaskRule> taskRules) {
+    Budget budget,
+    int minSites,
+    @Nullable Duration trainingDuration,
+    PrivacyUnit unit,
+    boolean trustsTrainerClipping,
+    List<TaskRule> taskRules) {
   public SitePolicy {
     ConfigException.require(minSites >= 0, "min_sites must be 0 or more, not %d", minSites);
     ConfigException.require(
@@ -29,7 +34,12 @@ public record SitePolicy(
         "training_duration must be positive");
   }
 
-  public SitePolicy(Budget budget, int minSites, @Nullable Duration trainingDuration, PrivacyUnit unit, boolean trustsTrainerClipping) {
+  public SitePolicy(
+      Budget budget,
+      int minSites,
+      @Nullable Duration trainingDuration,
+      PrivacyUnit unit,
+      boolean trustsTrainerClipping) {
     this(budget, minSites, trainingDuration, unit, trustsTrainerClipping, List.of());
   }
 
@@ -53,7 +63,11 @@ public record SitePolicy(
   /** Returns the limits of a task under {@code rule}, which may spend its share in one release. */
   SitePolicy applyRule(TaskRule rule) {
     return new SitePolicy(
-        new Budget(budget.epsilon(), budget.delta(), 1, rule.share()), minSites, trainingDuration, unit, trustsTrainerClipping);
+        new Budget(budget.epsilon(), budget.delta(), 1, rule.share()),
+        minSites,
+        trainingDuration,
+        unit,
+        trustsTrainerClipping);
   }
 
   /** The hospital unit's guarantee implies the patient unit's, so every policy accepts it. */
@@ -65,7 +79,7 @@ public record SitePolicy(
   public boolean permitsPolicy(SitePolicy other) {
     return budget.getCap() >= other.budget.getCap()
         && budget.getTaskCap() >= other.budget.getTaskCap()
-&& budget.getAllowance() >= other.budget.getAllowance()
+        && budget.getAllowance() >= other.budget.getAllowance()
         && minSites <= other.minSites
         && acceptsUnit(other.unit)
         && (trustsTrainerClipping || !other.trustsTrainerClipping)
@@ -101,11 +115,13 @@ public record SitePolicy(
                 new Budget(
                     table.get("epsilon").asDouble(),
                     table.get("delta").asDouble(),
-                    table.get("planned_rounds").asLong(), table.get("share", TomlValue::asDouble, 1.0)),
+                    table.get("planned_rounds").asLong(),
+                    table.get("share", TomlValue::asDouble, 1.0)),
                 table.get("min_sites").asInt(),
                 table.find("training_duration").map(TomlValue::asDuration).orElse(null),
                 PrivacyUnit.readFrom(table),
-                table.get("trust_trainer_clipping", TomlValue::asBoolean, false), table.readTable("tasks", TaskRule::readRules)));
+                table.get("trust_trainer_clipping", TomlValue::asBoolean, false),
+                table.readTable("tasks", TaskRule::readRules)));
   }
 
   String toToml() {

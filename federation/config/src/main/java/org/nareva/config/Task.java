@@ -1,15 +1,17 @@
 package org.nareva.config;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
 import java.util.List;
-import tools.jackson.databind.node.ObjectNode;
 import java.util.regex.Pattern;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.TaskDefinition;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
 /**
- * A task after the first, as an operator has signed it. {@link Roster#selectTask} gives its settings.
+ * A task after the first, as an operator has signed it. {@link Roster#selectTask} gives its
+ * settings.
  *
  * @param signed the document from which {@code definition} was parsed
  */
@@ -28,7 +30,8 @@ public record Task(Signed signed, TaskDefinition definition) {
   private static final Pattern ID = Pattern.compile("[a-z0-9][a-z0-9_-]{0,31}");
 
   /** The keys of {@link Settings} that all tasks take from the roster. */
-  private static final List<String> SHARED_KEYS = List.of("min_sites", "floor_fraction", "unit", "schedule");
+  private static final List<String> SHARED_KEYS =
+      List.of("min_sites", "floor_fraction", "unit", "schedule");
 
   /**
    * Signs a task. Of the schedule in {@code settings}, only the period applies.
@@ -36,7 +39,12 @@ public record Task(Signed signed, TaskDefinition definition) {
    * @param firstRound at most the next round
    */
   public static Task sign(
-      NodeConfig operator, String id, TaskKind kind, Settings settings, JsonNode parameters, long firstRound) {
+      NodeConfig operator,
+      String id,
+      TaskKind kind,
+      Settings settings,
+      JsonNode parameters,
+      long firstRound) {
     TaskDefinition definition =
         TaskDefinition.newBuilder()
             .setFederation(operator.getRoster().getFederation())
@@ -53,11 +61,14 @@ public record Task(Signed signed, TaskDefinition definition) {
   /** Parses an untrusted document, without verifying its signature. */
   public static Task parse(Signed signed) {
     int size = signed.getSerializedSize();
-    ConfigException.require(size <= MAX_SIZE, "the task has %d bytes; the limit is %d", size, MAX_SIZE);
+    ConfigException.require(
+        size <= MAX_SIZE, "the task has %d bytes; the limit is %d", size, MAX_SIZE);
     try {
       var task = new Task(signed, TaskDefinition.parseFrom(signed.getBody()));
       ConfigException.require(
-          !parseName(task.getId()).equals(FIRST_ID), "\"%s\" is the id of the first task", FIRST_NAME);
+          !parseName(task.getId()).equals(FIRST_ID),
+          "\"%s\" is the id of the first task",
+          FIRST_NAME);
       ConfigException.require(
           task.getParameters().isObject() && task.definition.getFirstRound() > 0,
           "the task's parameters or first_round are invalid");
@@ -71,7 +82,8 @@ public record Task(Signed signed, TaskDefinition definition) {
   /** Returns the id of the task that a user calls {@code name}. */
   public static String parseName(String name) {
     ConfigException.require(
-        ID.matcher(name).matches(), "a task's id must be 1 to 32 lower-case ASCII letters, digits, - or _");
+        ID.matcher(name).matches(),
+        "a task's id must be 1 to 32 lower-case ASCII letters, digits, - or _");
     return name.equals(FIRST_NAME) ? FIRST_ID : name;
   }
 
@@ -96,7 +108,8 @@ public record Task(Signed signed, TaskDefinition definition) {
     return definition.getFederation().equals(roster.getFederation())
         && roster
             .findMember(definition.getOperatorId())
-            .filter(member -> member.role() == Role.OPERATOR && member.verifyWithAnyKey(DOMAIN, signed))
+            .filter(
+                member -> member.role() == Role.OPERATOR && member.verifyWithAnyKey(DOMAIN, signed))
             .isPresent();
   }
 

@@ -1,16 +1,19 @@
 package org.nareva.config;
 
+import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
-import java.util.Optional;
-import java.nio.file.Path;
+
 /**
  * The TOML file from which an operator adds a task. See docs/reference/tasks.md.
  *
  * @param initialModel the supplied version 0, which {@code settings} names by its hash
  */
 public record TaskFile(String id, Settings settings, @Nullable InitialModel initialModel) {
-  /** Reads a task for the federation of {@code roster}. Unless null, {@code id} replaces the file's. */
+  /**
+   * Reads a task for the federation of {@code roster}. Unless null, {@code id} replaces the file's.
+   */
   public static TaskFile load(Path file, Roster roster, @Nullable String id) {
     return TomlTable.read(
         file,
@@ -22,7 +25,10 @@ public record TaskFile(String id, Settings settings, @Nullable InitialModel init
         });
   }
 
-  /** Returns this task with {@code file} as its version 0. Under the hospital unit, that run averages. */
+  /**
+   * Returns this task with {@code file} as its version 0. Under the hospital unit, that run
+   * averages.
+   */
   public TaskFile withInitialModel(Path file) {
     InitialModel model = InitialModel.read(file);
     ObjectNode tree = Mappers.JSON.valueToTree(settings);

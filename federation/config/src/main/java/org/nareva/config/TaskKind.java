@@ -2,6 +2,7 @@ package org.nareva.config;
 
 import java.util.List;
 import java.util.Locale;
+
 /**
  * What a task computes. A kind is two functions, each a switch over this type: {@code
  * SiteNode.createTrainer} computes a site's contribution, and {@code ServerStep.apply} turns the

@@ -1,14 +1,16 @@
 package org.nareva.config;
 
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.nareva.records.RecordSchema;
+
 /**
- * One {@code [tasks.PATTERN]} table of a site's policy. A site joins no task after the first without one.
+ * One {@code [tasks.PATTERN]} table of a site's policy. A site joins no task after the first
+ * without one.
  *
  * @param pattern a task's id, or a prefix of ids and {@code *}
  * @param share the fraction of the site's cap that each matching task may spend
@@ -23,12 +25,14 @@ public record TaskRule(
     @Nullable Path csv,
     @Nullable TrainerConfig trainer) {
   public TaskRule {
-    String example = pattern.endsWith("*") ? pattern.substring(0, pattern.length() - 1) + "0" : pattern;
+    String example =
+        pattern.endsWith("*") ? pattern.substring(0, pattern.length() - 1) + "0" : pattern;
     ConfigException.require(
         !Task.parseName(example).equals(Task.FIRST_ID),
         "the share of task \"%s\" is the key share at the top of the file",
         Task.FIRST_NAME);
-    ConfigException.require(share > 0 && share <= 1, "share must be above 0 and at most 1, not %s", share);
+    ConfigException.require(
+        share > 0 && share <= 1, "share must be above 0 and at most 1, not %s", share);
     ConfigException.require(
         trainer == null || trainer.trialModel() != null,
         "a task's trainer needs trial_model, since the site never tries a downloaded model");
@@ -44,7 +48,10 @@ public record TaskRule(
     return new TaskRule(
         pattern,
         table.get("share").asDouble(),
-        table.find("columns").map(list -> list.asArray().stream().map(TomlValue::asString).toList()).orElse(null),
+        table
+            .find("columns")
+            .map(list -> list.asArray().stream().map(TomlValue::asString).toList())
+            .orElse(null),
         table.find("csv").map(TomlValue::asPath).orElse(null),
         TrainerConfig.find(table).orElse(null));
   }
@@ -58,12 +65,17 @@ public record TaskRule(
     return "[tasks.\"" + pattern + "\"]\n" + Mappers.TOML.writeValueAsString(values);
   }
 
-  /** Returns the length of the part of {@code id} that the pattern spells out, or -1 without a match. */
+  /**
+   * Returns the length of the part of {@code id} that the pattern spells out, or -1 without a
+   * match.
+   */
   int scoreMatch(String id) {
     if (pattern.equals(id)) {
       return Integer.MAX_VALUE;
     }
-    return pattern.endsWith("*") && id.startsWith(pattern.substring(0, pattern.length() - 1)) ? pattern.length() - 1 : -1;
+    return pattern.endsWith("*") && id.startsWith(pattern.substring(0, pattern.length() - 1))
+        ? pattern.length() - 1
+        : -1;
   }
 
   /** Returns a column that {@code task} reads and this rule does not list. */

@@ -1,8 +1,5 @@
 package org.nareva.derivation;
 
-import org.nareva.privacy.Budget;
-import org.nareva.documents.SiteHeader;
-import org.nareva.config.TaskKind;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -10,8 +7,10 @@ import java.util.List;
 import org.nareva.config.Optimizer;
 import org.nareva.config.Roster;
 import org.nareva.config.Settings;
+import org.nareva.config.TaskKind;
 import org.nareva.derivation.DeltaOptimizer.ModelPaths;
 import org.nareva.documents.RoundSpec;
+import org.nareva.documents.SiteHeader;
 import org.nareva.masking.Segment;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.ModelDescription;
@@ -22,6 +21,7 @@ import org.nareva.model.hospital.HospitalOptimizer;
 import org.nareva.model.hospital.RiskCalibration;
 import org.nareva.model.nesterov.NesterovOptimizer;
 import org.nareva.model.patient.NewtonOptimizer;
+import org.nareva.privacy.Budget;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Release;
 import org.nareva.privacy.SumRange;
@@ -44,7 +44,7 @@ public final class ServerStep {
   private static final double MIN_TRAINED_FRACTION = 1e-6;
 
   private final TaskKind kind;
-private final Settings settings;
+  private final Settings settings;
   private final IntSource aggregate;
   private final double rosterWeight;
   private final Turnout listedTurnout;
@@ -52,7 +52,9 @@ private final Settings settings;
   private final Calibration calibration;
   private final int siteCount;
 
-  private ServerStep(TaskKind kind, Settings settings,
+  private ServerStep(
+      TaskKind kind,
+      Settings settings,
       int mechanism,
       double rosterWeight,
       Calibration calibration,
@@ -60,7 +62,7 @@ private final Settings settings;
       int siteCount,
       Turnout listedTurnout) {
     this.kind = kind;
-this.settings = settings;
+    this.settings = settings;
     this.mechanism = mechanism;
     this.rosterWeight = rosterWeight;
     this.calibration = calibration;
@@ -80,7 +82,10 @@ this.settings = settings;
             .mapToDouble(header -> roster.findMember(header.getSiteId()).orElseThrow().weight())
             .sorted()
             .reduce(0, Double::sum);
-    Settings settings = spec.getRoster().getSettings(); return new ServerStep(spec.getRoster().getTaskKind(), settings,
+    Settings settings = spec.getRoster().getSettings();
+    return new ServerStep(
+        spec.getRoster().getTaskKind(),
+        settings,
         spec.getMessage().getMechanism(),
         roster.getTotalWeight(),
         spec.getCalibration(),
@@ -117,7 +122,10 @@ this.settings = settings;
       double listedWeight,
       double rosterWeight,
       long remainingRounds) {
-    return new ServerStep(TaskKind.TRAINING, settings, RoundSpec.selectMechanism(settings),
+    return new ServerStep(
+        TaskKind.TRAINING,
+        settings,
+        RoundSpec.selectMechanism(settings),
         rosterWeight,
         calibration,
         IntSource.wrap(aggregate),
@@ -316,7 +324,12 @@ this.settings = settings;
     long totalSpent =
         headers.stream().mapToLong(Header::getTotalSpent).sorted().limit(floor).max().orElseThrow();
     long taskSpent =
-        headers.stream().mapToLong(SiteHeader::getTaskSpent).sorted().limit(floor).max().orElseThrow();
+        headers.stream()
+            .mapToLong(SiteHeader::getTaskSpent)
+            .sorted()
+            .limit(floor)
+            .max()
+            .orElseThrow();
     Budget budget = settings.budget();
     long affordableRounds =
         Math.min(budget.getCap() - totalSpent, budget.getTaskCap() - taskSpent) / spec.getCost();

@@ -69,7 +69,7 @@ public final class OperatorApprovals {
         .setRepublishedVersion(version.getRepublishedVersion())
         .setApprovedVersion(version.getApprovedVersion())
         .setWeights(version.getWeights())
-.setTaskId(version.getTask().getId())
+        .setTaskId(version.getTask().getId())
         .build();
   }
 }

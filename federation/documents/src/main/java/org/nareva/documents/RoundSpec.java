@@ -1,7 +1,5 @@
 package org.nareva.documents;
 
-import org.nareva.protocol.v1.RoundTask;
-import org.nareva.config.Task;
 import static org.nareva.documents.Documents.require;
 
 import com.google.protobuf.ByteString;
@@ -17,6 +15,7 @@ import org.nareva.config.Optimizer;
 import org.nareva.config.PrivacyUnit;
 import org.nareva.config.Roster;
 import org.nareva.config.Settings;
+import org.nareva.config.Task;
 import org.nareva.masking.Fingerprint;
 import org.nareva.masking.Keystream;
 import org.nareva.masking.Mask;
@@ -31,6 +30,7 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundKey;
+import org.nareva.protocol.v1.RoundTask;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Spec;
 import org.nareva.protocol.v1.Version;
@@ -38,9 +38,10 @@ import org.nareva.protocol.v1.Version;
 /**
  * The verified terms of one round. Immutable and thread-safe.
  *
- * <p>An aggregator chooses only the round, a task that an operator has signed, the model, the check-in count and which holders take
- * part. Everything else is derived from the signed roster. A false check-in count changes the
- * floor, but sigma follows the floor, so the cost of a release stays within the allowance.
+ * <p>An aggregator chooses only the round, a task that an operator has signed, the model, the
+ * check-in count and which holders take part. Everything else is derived from the signed roster. A
+ * false check-in count changes the floor, but sigma follows the floor, so the cost of a release
+ * stays within the allowance.
  */
 public final class RoundSpec {
   /** The current one of the hospital unit: mechanism 4, with a correction of the slope. */
@@ -64,13 +65,14 @@ public final class RoundSpec {
   /** Has no failure coordinate and no modulus switching. */
   private static final int FORMAT_1_MECHANISM = 0;
 
-  static final int MAX_SIZE = (Roster.KEY_HOLDER_COUNT + 1) * Documents.MAX_SIGNED_SIZE + Task.MAX_SIZE;
+  static final int MAX_SIZE =
+      (Roster.KEY_HOLDER_COUNT + 1) * Documents.MAX_SIGNED_SIZE + Task.MAX_SIZE;
 
   /** An upper bound on the tag and length prefix of a protobuf field. */
   static final int FIELD_OVERHEAD = 6;
 
   private final Roster roster;
-private final ByteString bytes;
+  private final ByteString bytes;
   private final ByteString hash;
   private final Spec message;
   private final Calibration calibration;
@@ -84,7 +86,7 @@ private final ByteString bytes;
 
   private RoundSpec(ByteString bytes, Terms terms, Roster roster) {
     this.roster = roster;
-this.bytes = bytes;
+    this.bytes = bytes;
     this.hash = Hashes.compute(bytes);
     this.message = terms.message();
     this.calibration = terms.calibration();
@@ -108,11 +110,23 @@ this.bytes = bytes;
 
   /** Returns a serialized spec for a round of {@code task}. */
   public static ByteString create(
-      Roster roster, long round, RoundTask task, Version base, int checkedIn, List<Signed> roundKeys) {
+      Roster roster,
+      long round,
+      RoundTask task,
+      Version base,
+      int checkedIn,
+      List<Signed> roundKeys) {
     Query query = roster.getSettings().unit().getQuery();
     ByteString modelHash = Versions.getTrainingModel(base).getHash();
     int mechanism = selectMechanism(roster.getSettings());
-    return deriveTerms(roster.selectTask(task.getDefinition()), mechanism, query, round, modelHash, checkedIn, roundKeys)
+    return deriveTerms(
+            roster.selectTask(task.getDefinition()),
+            mechanism,
+            query,
+            round,
+            modelHash,
+            checkedIn,
+            roundKeys)
         .message()
         .toBuilder()
         .setTaskRound(task.getTaskRound())
@@ -176,7 +190,9 @@ this.bytes = bytes;
         actual.getQueryValue());
     Roster selected = TaskDefinitions.verify(actual.getTask(), roster);
     requireTaskRound(actual, selected);
-    Terms terms = deriveTerms(selected,
+    Terms terms =
+        deriveTerms(
+            selected,
             actual.getMechanism(),
             Query.valueOf(actual.getQuery().name()),
             actual.getRound(),
@@ -194,7 +210,8 @@ this.bytes = bytes;
         actual.equals(expected),
         Reason.INVALID_SPEC,
         "the spec has a wrong federation, roster_version or key order, or an unknown field");
-    return new RoundSpec(spec, new Terms(expected, terms.calibration(), terms.holderKeys()), selected);
+    return new RoundSpec(
+        spec, new Terms(expected, terms.calibration(), terms.holderKeys()), selected);
   }
 
   private static void requireTaskRound(Spec spec, Roster selected) {
@@ -284,7 +301,9 @@ this.bytes = bytes;
     }
     Spec.Builder builder = Spec.newBuilder();
     roster.findTask().map(Task::signed).ifPresent(builder::setTask);
-    Spec message = builder.setFederation(roster.getFederation())
+    Spec message =
+        builder
+            .setFederation(roster.getFederation())
             .setRosterVersion(roster.getVersion())
             .setRosterHash(roster.getHash())
             .setMechanism(mechanism)

@@ -243,7 +243,8 @@ public final class SiteHeader {
         header.getTaskId().equals(roster.getTaskId())
             && taskSpent >= header.getCost()
             && taskSpent <= header.getTotalSpent()
-            && (roster.findTask().isEmpty() || taskSpent <= roster.getSettings().budget().getTaskCap()),
+            && (roster.findTask().isEmpty()
+                || taskSpent <= roster.getSettings().budget().getTaskCap()),
         header,
         "task_id is not the spec's, or task_spent is outside the task's share");
     long payloadSize = header.getPayload().getSize();

@@ -1,11 +1,12 @@
 package org.nareva.documents;
 
 import org.nareva.config.ConfigException;
-import org.nareva.protocol.v1.Reason;
-import org.nareva.protocol.RefusedException;
 import org.nareva.config.Roster;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.TaskPosition;
+
 /** Checks of a task's untrusted definition, which fail with a typed refusal. */
 public final class TaskDefinitions {
   private TaskDefinitions() {}

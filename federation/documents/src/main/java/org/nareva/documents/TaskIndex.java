@@ -1,32 +1,34 @@
 package org.nareva.documents;
 
-import java.util.ArrayList;
-import com.google.protobuf.ByteString;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import java.util.Collections;
 import com.google.common.collect.ContiguousSet;
-import java.util.HashMap;
-import org.nareva.protocol.Hashes;
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.nareva.protocol.v1.Reason;
-import org.nareva.protocol.RefusedException;
-import org.nareva.protocol.v1.Signed;
 import org.nareva.config.Task;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.TaskPosition;
 import org.nareva.protocol.v1.Version;
 import org.nareva.protocol.v1.VersionOrBuilder;
+
 /**
  * The tasks of one chain of records. Each task's versions, parents and approval follow from that
  * chain, so whatever certifies or recovers it does so for every task. Immutable.
  */
 public final class TaskIndex {
   /** By last record, whose hash covers all earlier ones. */
-  private static final Cache<ByteString, TaskIndex> CACHE = CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(8).build();
+  private static final Cache<ByteString, TaskIndex> CACHE =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(8).build();
 
   /**
    * One task.
@@ -57,7 +59,8 @@ public final class TaskIndex {
     if (!Versions.parse(records.getLast()).hasTask()) {
       List<Integer> numbers = ContiguousSet.closedOpen(0, records.size()).asList();
       return new TaskIndex(
-          records, Map.of(Task.FIRST_ID, new Entry(Task.FIRST_ID, Signed.getDefaultInstance(), numbers, 0)));
+          records,
+          Map.of(Task.FIRST_ID, new Entry(Task.FIRST_ID, Signed.getDefaultInstance(), numbers, 0)));
     }
     return CACHE.asMap().computeIfAbsent(records.getLast(), _ -> scanRecords(List.copyOf(records)));
   }
@@ -69,13 +72,17 @@ public final class TaskIndex {
       Version version = Versions.parse(records.get(number));
       String id = version.getTask().getId();
       numbersById.computeIfAbsent(id, _ -> new ArrayList<>()).add(number);
-      trainedCounts.merge(id, version.getRound() > 0 && !id.equals(Task.FIRST_ID) ? 1 : 0, Integer::sum);
+      trainedCounts.merge(
+          id, version.getRound() > 0 && !id.equals(Task.FIRST_ID) ? 1 : 0, Integer::sum);
     }
     Map<String, Entry> entries = new LinkedHashMap<>();
     numbersById.forEach(
         (id, numbers) -> {
-          Signed definition = Versions.parse(records.get(numbers.getFirst())).getTask().getDefinition();
-          entries.put(id, new Entry(id, definition, List.copyOf(numbers), trainedCounts.getOrDefault(id, 0)));
+          Signed definition =
+              Versions.parse(records.get(numbers.getFirst())).getTask().getDefinition();
+          entries.put(
+              id,
+              new Entry(id, definition, List.copyOf(numbers), trainedCounts.getOrDefault(id, 0)));
         });
     return new TaskIndex(records, entries);
   }
@@ -97,7 +104,10 @@ public final class TaskIndex {
   public Entry getTask(String id) {
     return findTask(id)
         .orElseThrow(
-            () -> new RefusedException(Reason.NOT_FOUND, "task " + Documents.quote(Task.formatName(id)) + " does not exist"));
+            () ->
+                new RefusedException(
+                    Reason.NOT_FOUND,
+                    "task " + Documents.quote(Task.formatName(id)) + " does not exist"));
   }
 
   public Version getLatestVersion(String id) {
@@ -118,7 +128,8 @@ public final class TaskIndex {
    * @throws RefusedException as {@link #derivePosition} does
    */
   public Version.Builder appendVersion(Version.Builder version) {
-    List<Integer> numbers = findTask(version.getTask().getId()).map(Entry::numbers).orElse(List.of());
+    List<Integer> numbers =
+        findTask(version.getTask().getId()).map(Entry::numbers).orElse(List.of());
     version.setNumber(records.size()).setPreviousHash(Hashes.compute(records.getLast()));
     return derivePosition(version, numbers).map(version::setTask).orElseGet(version::clearTask);
   }
@@ -139,7 +150,8 @@ public final class TaskIndex {
    * @throws RefusedException unless exactly a task's first record has a definition, and the record
    *     republishes and approves only versions of its own task
    */
-  public static Optional<TaskPosition> derivePosition(VersionOrBuilder version, List<Integer> numbers) {
+  public static Optional<TaskPosition> derivePosition(
+      VersionOrBuilder version, List<Integer> numbers) {
     String id = version.getTask().getId();
     if (id.equals(Task.FIRST_ID) && numbers.size() == version.getNumber()) {
       return Optional.empty();
@@ -157,12 +169,14 @@ public final class TaskIndex {
     if (numbers.isEmpty()) {
       position.setDefinition(version.getTask().getDefinition());
     }
-    if (version.getOrigin() == Version.Origin.REPUBLISHED || version.getOrigin() == Version.Origin.RESTORED) {
+    if (version.getOrigin() == Version.Origin.REPUBLISHED
+        || version.getOrigin() == Version.Origin.RESTORED) {
       position.setRepublishedVersion(getTaskVersion(numbers, version.getRepublishedVersion()));
     }
     if (version.getApprovedVersion() != 0) {
       position.setApprovedVersion(getTaskVersion(numbers, version.getApprovedVersion()));
-      Documents.require(position.getApprovedVersion() > 0, Reason.MALFORMED, "version 0 cannot be approved");
+      Documents.require(
+          position.getApprovedVersion() > 0, Reason.MALFORMED, "version 0 cannot be approved");
     }
     return Optional.of(position.build());
   }

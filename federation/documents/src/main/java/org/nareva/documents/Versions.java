@@ -1,14 +1,13 @@
 package org.nareva.documents;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.OptionalLong;
-import org.nareva.protocol.v1.VersionOrBuilder;
-import com.google.protobuf.ByteString;
 import java.util.Set;
-import java.util.stream.LongStream;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Version;
+import org.nareva.protocol.v1.VersionOrBuilder;
 
 /** Rules about a saved version that the national tier and auditors share. */
 public final class Versions {
@@ -43,27 +42,34 @@ public final class Versions {
   }
 
   /**
-   * Returns whether {@code version} can answer a request within a task for {@code number}, for {@link
-   * #LATEST_APPROVAL}, or without a number for the latest.
+   * Returns whether {@code version} can answer a request within a task for {@code number}, for
+   * {@link #LATEST_APPROVAL}, or without a number for the latest.
    */
   public static boolean isTaskVersion(Version version, String taskId, OptionalLong number) {
     return version.getTask().getId().equals(taskId)
         && (number.isEmpty()
-            || (number.getAsLong() == LATEST_APPROVAL ? version.getApprovedVersion() > 0 : getTaskVersion(version) == number.getAsLong()));
+            || (number.getAsLong() == LATEST_APPROVAL
+                ? version.getApprovedVersion() > 0
+                : getTaskVersion(version) == number.getAsLong()));
   }
 
   /** Returns the number of the previous record of the same task, or -1. */
   public static int getParentNumber(VersionOrBuilder version) {
-    return (int) (version.hasTask() ? version.getTask().getParentNumber() : version.getNumber() - 1);
+    return (int)
+        (version.hasTask() ? version.getTask().getParentNumber() : version.getNumber() - 1);
   }
 
   /** Returns the task's own number of the version that {@code version} approves, or 0. */
   public static long getApprovedTaskVersion(Version version) {
-    return version.hasTask() ? version.getTask().getApprovedVersion() : version.getApprovedVersion();
+    return version.hasTask()
+        ? version.getTask().getApprovedVersion()
+        : version.getApprovedVersion();
   }
 
   public static long getRepublishedTaskVersion(Version version) {
-    return version.hasTask() ? version.getTask().getRepublishedVersion() : version.getRepublishedVersion();
+    return version.hasTask()
+        ? version.getTask().getRepublishedVersion()
+        : version.getRepublishedVersion();
   }
 
   /**
@@ -72,7 +78,9 @@ public final class Versions {
    * @param taskNumbers the ascending numbers of the earlier records of its task
    */
   public static List<Integer> listSkippedNumbers(Version restored, List<Integer> taskNumbers) {
-    return taskNumbers.stream().dropWhile(number -> number <= restored.getRepublishedVersion()).toList();
+    return taskNumbers.stream()
+        .dropWhile(number -> number <= restored.getRepublishedVersion())
+        .toList();
   }
 
   /** Returns whether {@code restored} lists each of {@link #listSkippedNumbers} as lost. */

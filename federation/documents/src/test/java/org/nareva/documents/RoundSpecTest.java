@@ -1,6 +1,5 @@
 package org.nareva.documents;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nareva.documents.testing.TestFederation.MODEL_HASH;
 import static org.nareva.documents.testing.TestFederation.assertRefused;
@@ -8,6 +7,7 @@ import static org.nareva.documents.testing.TestFederation.assertRefused;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;

@@ -75,7 +75,7 @@ public final class AuditState {
   private final List<VersionEntry> versions;
   private final SortedMap<String, SiteEntry> sites;
   private final AuditedTasks tasks;
-private final List<Restore> restores;
+  private final List<Restore> restores;
   private final NavigableSet<Long> lostVersions;
 
   /** The newest roster whose national keys any audit has counted. */
@@ -84,7 +84,9 @@ private final List<Restore> restores;
   /** The file of that roster. Empty if a release before 0.4.0 wrote the state. */
   private ByteString signingRoster;
 
-  AuditState(List<VersionEntry> versions, Map<String, List<Integer>> numbersByTask,
+  AuditState(
+      List<VersionEntry> versions,
+      Map<String, List<Integer>> numbersByTask,
       Map<String, SiteEntry> sites,
       List<Restore> restores,
       Collection<Long> lostVersions,
@@ -95,7 +97,7 @@ private final List<Restore> restores;
     this.lostVersions = new TreeSet<>(lostVersions);
     this.signingRosterVersion = signingRosterVersion;
     this.versions = new ArrayList<>(versions);
-tasks = new AuditedTasks(versions.size(), numbersByTask);
+    tasks = new AuditedTasks(versions.size(), numbersByTask);
     this.sites = new TreeMap<>(sites);
   }
 
@@ -163,7 +165,7 @@ tasks = new AuditedTasks(versions.size(), numbersByTask);
     long round = number == 0 ? 0 : versions.getLast().round();
     long rosterVersion = number == 0 ? 0 : versions.getLast().rosterVersion();
     Version record = next.record();
-tasks.verifyPosition(record);
+    tasks.verifyPosition(record);
     if (next.kind() == Kind.TRAINED) {
       verifyRoundOrder(next, round);
       verifySpend(next.headers(), cap);
@@ -197,7 +199,7 @@ tasks.verifyPosition(record);
                 ? verifyCopy(record.getRepublishedVersion(), weightsHash, stateHash)
                 : null));
     tasks.addRecord(record.getTask().getId());
-for (Header header : next.headers()) {
+    for (Header header : next.headers()) {
       SiteEntry previous = sites.get(header.getSiteId());
       BitSet listedVersions = previous == null ? new BitSet() : previous.versions();
       listedVersions.set(number);

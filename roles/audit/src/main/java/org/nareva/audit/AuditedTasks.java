@@ -1,7 +1,8 @@
 package org.nareva.audit;
 
+import static org.nareva.audit.ViolationException.require;
+
 import java.util.ArrayList;
-import org.nareva.audit.ViolationException.Rule;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -9,14 +10,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import org.nareva.protocol.RefusedException;
+import org.nareva.audit.ViolationException.Rule;
 import org.nareva.config.Task;
 import org.nareva.documents.TaskIndex;
-import org.nareva.protocol.v1.Version;
 import org.nareva.documents.Versions;
-import static org.nareva.audit.ViolationException.require;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Version;
 
-/** The task of each verified record, and the checks of a record's position in its task. Not thread-safe. */
+/**
+ * The task of each verified record, and the checks of a record's position in its task. Not
+ * thread-safe.
+ */
 public final class AuditedTasks {
   private final Map<String, List<Integer>> numbersById = new LinkedHashMap<>();
   private final List<String> ids = new ArrayList<>();
@@ -25,11 +29,15 @@ public final class AuditedTasks {
   AuditedTasks(int recordCount, Map<String, List<Integer>> numbersById) {
     String[] owners = new String[recordCount];
     Arrays.fill(owners, Task.FIRST_ID);
-    numbersById.forEach((id, numbers) -> numbers.forEach(number -> owners[Objects.checkIndex(number, recordCount)] = id));
+    numbersById.forEach(
+        (id, numbers) ->
+            numbers.forEach(number -> owners[Objects.checkIndex(number, recordCount)] = id));
     Arrays.stream(owners).forEach(this::addRecord);
   }
 
-  /** Returns the numbers of each task's records, oldest task first. A record's index is its version. */
+  /**
+   * Returns the numbers of each task's records, oldest task first. A record's index is its version.
+   */
   public Map<String, List<Integer>> getNumbers() {
     return Collections.unmodifiableMap(numbersById);
   }
@@ -51,7 +59,8 @@ public final class AuditedTasks {
     }
     try {
       require(
-          TaskIndex.derivePosition(record, numbers).equals(Optional.of(record.getTask()).filter(_ -> record.hasTask())),
+          TaskIndex.derivePosition(record, numbers)
+              .equals(Optional.of(record.getTask()).filter(_ -> record.hasTask())),
           record.getNumber(),
           Rule.RECORD,
           "its position in its task does not follow from the earlier records");
@@ -59,7 +68,8 @@ public final class AuditedTasks {
       throw new ViolationException(record.getNumber(), Rule.RECORD, String.valueOf(e.getMessage()));
     }
     require(
-        record.getOrigin() != Version.Origin.RESTORED || Versions.skipsOnlyLostVersions(record, numbers),
+        record.getOrigin() != Version.Origin.RESTORED
+            || Versions.skipsOnlyLostVersions(record, numbers),
         record.getNumber(),
         Rule.RECORD,
         "it continues from version %d, but does not list every later version as lost",

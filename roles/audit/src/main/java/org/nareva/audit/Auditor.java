@@ -1,24 +1,20 @@
 package org.nareva.audit;
 
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.SequencedMap;
-import org.nareva.protocol.v1.Signed;
-import org.nareva.config.Task;
-import org.nareva.protocol.v1.Version;
-import org.nareva.documents.Versions;
 import static org.nareva.audit.ViolationException.require;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -29,7 +25,11 @@ import org.nareva.audit.ViolationException.Rule;
 import org.nareva.client.ModelReader;
 import org.nareva.client.ModelReader.PublishedVersion;
 import org.nareva.config.Roster;
+import org.nareva.config.Task;
+import org.nareva.documents.Versions;
 import org.nareva.protocol.Hashes;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.Version;
 import org.nareva.storage.ProgressListener;
 import org.nareva.storage.TaskFailures;
 
@@ -217,15 +217,18 @@ public final class Auditor {
         published = history.getVersion(number);
         definition = findDefinition(published.version(), target, definitions);
       } catch (RuntimeException e) {
-        window.add(CompletableFuture.failedFuture(e)); // An earlier version's violation comes first.
+        window.add(
+            CompletableFuture.failedFuture(e)); // An earlier version's violation comes first.
         break;
       }
       PublishedVersion predecessor = previous;
       Future<DownloadedVersion> parent = takeParent(executor, published.version(), models);
-      Future<DownloadedVersion> download = executor.submit(() -> history.downloadVersion(published));
+      Future<DownloadedVersion> download =
+          executor.submit(() -> history.downloadVersion(published));
       window.add(executor.submit(() -> verifyVersion(download, predecessor, parent, definition)));
       models.put(number, download);
-      if (models.size() > MAX_RETAINED_MODEL_COUNT && models.firstEntry().getKey() < target.getVersions().size()) {
+      if (models.size() > MAX_RETAINED_MODEL_COUNT
+          && models.firstEntry().getKey() < target.getVersions().size()) {
         history.deleteFiles(models.pollFirstEntry().getKey());
       }
       previous = published;
@@ -236,7 +239,8 @@ public final class Auditor {
   }
 
   /** Returns the definition of the task of {@code version}, and adds it to {@code definitions}. */
-  private Signed findDefinition(Version version, AuditState target, Map<String, Signed> definitions) throws InterruptedException {
+  private Signed findDefinition(Version version, AuditState target, Map<String, Signed> definitions)
+      throws InterruptedException {
     String id = version.getTask().getId();
     if (!id.equals(Task.FIRST_ID) && !definitions.containsKey(id)) {
       List<Integer> numbers = target.getTasks().getNumbers().get(id);
@@ -259,7 +263,8 @@ public final class Auditor {
       return null;
     }
     return Objects.requireNonNullElseGet(
-        models.remove(number), () -> executor.submit(() -> history.downloadOptimizerState(history.getVersion(number))));
+        models.remove(number),
+        () -> executor.submit(() -> history.downloadOptimizerState(history.getVersion(number))));
   }
 
   private VerifiedVersion verifyVersion(
@@ -278,7 +283,9 @@ public final class Auditor {
         return verifier.verifyTaskInitial(predecessor, rosters);
       }
       DownloadedVersion base = TaskFailures.awaitResult(parent);
-      return verifier.verifyNext(predecessor, base, rosters).withParent(new PublishedVersion(base.version(), base.hash()));
+      return verifier
+          .verifyNext(predecessor, base, rosters)
+          .withParent(new PublishedVersion(base.version(), base.hash()));
     } finally {
       version.recomputedState().complete(Optional.empty());
     }

@@ -1,6 +1,5 @@
 package org.nareva.audit;
 
-import org.nareva.documents.Versions;
 import static org.nareva.audit.ViolationException.require;
 
 import com.google.common.collect.Sets;
@@ -23,6 +22,7 @@ import org.nareva.client.UnavailableException;
 import org.nareva.client.VerificationException;
 import org.nareva.config.Roster;
 import org.nareva.documents.Artifact;
+import org.nareva.documents.Versions;
 import org.nareva.masking.Ring;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
@@ -94,7 +94,8 @@ final class PublishedHistory {
     return downloadVersion(getVersion(number));
   }
 
-  DownloadedVersion downloadVersion(PublishedVersion published) throws IOException, InterruptedException {
+  DownloadedVersion downloadVersion(PublishedVersion published)
+      throws IOException, InterruptedException {
     long number = published.version().getNumber();
     JsonNode description =
         runRead(number, Rule.FILE, () -> reader.getUnverifiedDescription(published));
@@ -113,7 +114,8 @@ final class PublishedHistory {
       lostNumbers.add(number);
     }
     DownloadedVersion published = downloadVersion(number);
-boolean isPredecessorLost = knownLostNumbers.contains((long) Versions.getParentNumber(published.version()));
+    boolean isPredecessorLost =
+        knownLostNumbers.contains((long) Versions.getParentNumber(published.version()));
     boolean isLost =
         published.isLost()
             || (isPredecessorLost && published.isPacked() && !downloadModel(published.version()));

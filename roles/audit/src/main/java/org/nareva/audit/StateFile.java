@@ -1,6 +1,5 @@
 package org.nareva.audit;
 
-import org.nareva.config.Task;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.util.Map;
 import org.nareva.audit.AuditState.Restore;
 import org.nareva.audit.AuditState.SiteEntry;
 import org.nareva.audit.AuditState.VersionEntry;
+import org.nareva.config.Task;
 import org.nareva.storage.DurableFiles;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -35,7 +35,8 @@ record StateFile(Path path, String federation, String rootPublicKey) {
       int formatVersion,
       String federation,
       String rootPublicKey,
-      List<VersionEntry> versions, Map<String, List<Integer>> tasks,
+      List<VersionEntry> versions,
+      Map<String, List<Integer>> tasks,
       Map<String, Site> sites,
       List<Restore> restores,
       List<Long> lostVersions,
@@ -77,13 +78,14 @@ record StateFile(Path path, String federation, String rootPublicKey) {
             .forEach(restore -> restore.path("lost_versions").forEach(lostVersions::add));
       }
       ((ObjectNode) tree).withObjectProperty("tasks");
-Content content = MAPPER.treeToValue(tree, Content.class);
+      Content content = MAPPER.treeToValue(tree, Content.class);
       if (!federation.equals(content.federation())
           || !rootPublicKey.equals(content.rootPublicKey())) {
         throw new IllegalArgumentException("it belongs to another federation or root key");
       }
       return new AuditState(
-          content.versions(), content.tasks(),
+          content.versions(),
+          content.tasks(),
           Maps.transformValues(content.sites(), Site::decodeEntry),
           content.restores(),
           content.lostVersions(),
@@ -103,7 +105,8 @@ Content content = MAPPER.treeToValue(tree, Content.class);
             FORMAT_VERSION,
             federation,
             rootPublicKey,
-            state.getVersions(), Maps.filterKeys(state.getTasks().getNumbers(), id -> !id.equals(Task.FIRST_ID)),
+            state.getVersions(),
+            Maps.filterKeys(state.getTasks().getNumbers(), id -> !id.equals(Task.FIRST_ID)),
             Maps.transformValues(state.getSites(), Site::encodeEntry),
             state.getRestores(),
             List.copyOf(state.getLostVersions()),

@@ -1,8 +1,8 @@
 package org.nareva.audit;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nareva.client.ModelReader.PublishedVersion;
 import org.nareva.config.Roster;
 import org.nareva.protocol.v1.Header;
@@ -16,7 +16,12 @@ import org.nareva.protocol.v1.Version;
  * @param parent the record against which the model was checked, which may have been fetched again
  */
 record VerifiedVersion(
-    Version record, ByteString hash, Kind kind, Roster roster, List<Header> headers, @Nullable PublishedVersion parent) {
+    Version record,
+    ByteString hash,
+    Kind kind,
+    Roster roster,
+    List<Header> headers,
+    @Nullable PublishedVersion parent) {
   VerifiedVersion(Version record, ByteString hash, Kind kind, Roster roster, List<Header> headers) {
     this(record, hash, kind, roster, headers, null);
   }
@@ -24,8 +29,12 @@ record VerifiedVersion(
   VerifiedVersion withParent(PublishedVersion version) {
     return new VerifiedVersion(record, hash, kind, roster, headers, version);
   }
+
   boolean hasOperatorSignature() {
-    return (kind == Kind.SUPPLIED || kind == Kind.REPUBLISHED || (kind == Kind.INITIAL && record.hasTask())) && record.getFormatVersion() > 1;
+    return (kind == Kind.SUPPLIED
+            || kind == Kind.REPUBLISHED
+            || (kind == Kind.INITIAL && record.hasTask()))
+        && record.getFormatVersion() > 1;
   }
 
   /** Where a version's model comes from. */

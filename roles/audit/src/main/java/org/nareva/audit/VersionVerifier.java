@@ -1,7 +1,5 @@
 package org.nareva.audit;
 
-import org.nareva.protocol.v1.Signed;
-import org.nareva.documents.TaskDefinitions;
 import static org.nareva.audit.ViolationException.require;
 
 import com.google.protobuf.ByteString;
@@ -14,8 +12,8 @@ import java.util.Optional;
 import org.nareva.audit.PublishedHistory.DownloadedVersion;
 import org.nareva.audit.VerifiedVersion.Kind;
 import org.nareva.audit.ViolationException.Rule;
-import org.nareva.config.Optimizer;
 import org.nareva.client.ModelReader.PublishedVersion;
+import org.nareva.config.Optimizer;
 import org.nareva.config.Roster;
 import org.nareva.config.Settings;
 import org.nareva.derivation.DeltaOptimizer.ModelPaths;
@@ -27,6 +25,7 @@ import org.nareva.documents.ManifestApprovals;
 import org.nareva.documents.OperatorApprovals;
 import org.nareva.documents.PackedAggregate;
 import org.nareva.documents.RoundManifest;
+import org.nareva.documents.TaskDefinitions;
 import org.nareva.documents.Unmasking;
 import org.nareva.documents.Versions;
 import org.nareva.model.Checkpoint;
@@ -36,6 +35,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Approvals;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Manifest;
+import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Spec;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.DurableFiles;
@@ -67,7 +67,11 @@ final class VersionVerifier {
   private final Signed taskDefinition;
 
   /** {@code taskDefinition} is that in the first record of the version's task. */
-  VersionVerifier(PublishedHistory history, Roster suppliedRoster, DownloadedVersion published, Signed taskDefinition) {
+  VersionVerifier(
+      PublishedHistory history,
+      Roster suppliedRoster,
+      DownloadedVersion published,
+      Signed taskDefinition) {
     this.taskDefinition = taskDefinition;
     parentNumber = Versions.getParentNumber(published.version());
     this.history = history;
@@ -89,13 +93,15 @@ final class VersionVerifier {
   }
 
   /** Verifies version 0 of a task after the first. */
-  VerifiedVersion verifyTaskInitial(PublishedVersion previous, TrustedRosters rosters) throws IOException, InterruptedException {
+  VerifiedVersion verifyTaskInitial(PublishedVersion previous, TrustedRosters rosters)
+      throws IOException, InterruptedException {
     verifyLink(previous.hash(), previous.version().getFormatVersion());
     if (published.isLost()) {
       return createResult(Kind.LOST, suppliedRoster, List.of());
     }
     Roster roster = rosters.getRecordedRoster(version);
-    return verifyInitialModel(runCheck(Rule.SIGNATURE, () -> TaskDefinitions.verifyAddition(version.getTask(), roster)));
+    return verifyInitialModel(
+        runCheck(Rule.SIGNATURE, () -> TaskDefinitions.verifyAddition(version.getTask(), roster)));
   }
 
   private VerifiedVersion verifyInitialModel(Roster roster) throws IOException {
@@ -108,9 +114,7 @@ final class VersionVerifier {
     require(
         runCheck(
             Rule.MODEL,
-            () ->
-                VersionModels.matchesInitialModel(
-                    version, roster, getFile(Artifact.WEIGHTS))),
+            () -> VersionModels.matchesInitialModel(version, roster, getFile(Artifact.WEIGHTS))),
         number,
         Rule.MODEL,
         "it is not the initial model that the roster specifies");
@@ -121,7 +125,8 @@ final class VersionVerifier {
    * Requires the optimizer state of {@code parent}, the task's previous version, to be downloaded
    * unless it is lost.
    */
-  VerifiedVersion verifyNext(PublishedVersion previous, DownloadedVersion parent, TrustedRosters rosters)
+  VerifiedVersion verifyNext(
+      PublishedVersion previous, DownloadedVersion parent, TrustedRosters rosters)
       throws IOException, InterruptedException {
     verifyLink(previous.hash(), previous.version().getFormatVersion());
     if (published.isLost()) {
@@ -136,7 +141,7 @@ final class VersionVerifier {
         "it needs either a manifest or a known operator origin, and not both");
     return switch (version.getOrigin()) {
       case ORIGIN_UNSPECIFIED -> verifyRound(parent, rosters);
-case RESTORED -> createResult(Kind.RESTORED, suppliedRoster, List.of());
+      case RESTORED -> createResult(Kind.RESTORED, suppliedRoster, List.of());
       default -> verifyOperatorVersion(rosters);
     };
   }
@@ -160,21 +165,25 @@ case RESTORED -> createResult(Kind.RESTORED, suppliedRoster, List.of());
     require(
         runCheck(
             Rule.MODEL,
-            () -> VersionModels.matchesSuppliedModel(version, roster.selectTask(taskDefinition), getFile(Artifact.WEIGHTS))),
+            () ->
+                VersionModels.matchesSuppliedModel(
+                    version, roster.selectTask(taskDefinition), getFile(Artifact.WEIGHTS))),
         number,
         Rule.MODEL,
         "the optimizer state is not the initial state of the supplied weights");
     return createResult(Kind.SUPPLIED, roster, List.of());
   }
 
-  
-
   private VerifiedVersion verifyRound(DownloadedVersion previous, TrustedRosters rosters)
       throws IOException, InterruptedException {
     ByteString bytes = ByteString.copyFrom(Files.readAllBytes(getFile(Artifact.MANIFEST)));
     Spec claimedSpec =
         runCheck(Rule.MANIFEST, () -> Spec.parseFrom(Manifest.parseFrom(bytes).getSpec()));
-    require(claimedSpec.getTask().equals(taskDefinition), number, Rule.MANIFEST, "its round is of another task");
+    require(
+        claimedSpec.getTask().equals(taskDefinition),
+        number,
+        Rule.MANIFEST,
+        "its round is of another task");
     Roster base = rosters.getRoster(number, claimedSpec.getRosterHash());
     RoundManifest manifest = runCheck(Rule.MANIFEST, () -> RoundManifest.verify(bytes, base));
     Roster roster = manifest.getSpec().getRoster();
@@ -219,7 +228,8 @@ case RESTORED -> createResult(Kind.RESTORED, suppliedRoster, List.of());
             ? state.get()
             : runCheck(
                 Rule.MODEL,
-                () -> TensorFile.readInfo(history.getFile(parentNumber, Artifact.OPTIMIZER_STATE))));
+                () ->
+                    TensorFile.readInfo(history.getFile(parentNumber, Artifact.OPTIMIZER_STATE))));
   }
 
   /** The predecessor may have been recomputed on the heap, or verified by an earlier audit. */
@@ -342,7 +352,8 @@ case RESTORED -> createResult(Kind.RESTORED, suppliedRoster, List.of());
   }
 
   private void verifyRecord() throws IOException {
-    if (taskDefinition.getBody().isEmpty() && (version.hasTrainingCopy() || version.getFormatVersion() == 1)) {
+    if (taskDefinition.getBody().isEmpty()
+        && (version.hasTrainingCopy() || version.getFormatVersion() == 1)) {
       requireHeapForStep(suppliedRoster.getSettings());
     }
     require(

@@ -1,33 +1,27 @@
 package org.nareva.site;
 
-import java.io.Closeable;
 import com.google.common.collect.Comparators;
-import org.nareva.config.ConfigException;
-import java.util.concurrent.CountDownLatch;
-import java.time.Duration;
-import org.nareva.storage.ExponentialBackoff;
-import java.nio.file.Files;
+import java.io.Closeable;
 import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.nareva.config.NodeConfig;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import org.nareva.config.RecordsConfig;
-import org.nareva.records.RecordsInput;
-import org.nareva.site.records.RecordsState;
-import org.nareva.site.records.SnapshotStore;
-import org.nareva.site.records.SnapshotWatcher;
+import org.nareva.config.NodeConfig;
 import org.nareva.config.Task;
-import org.nareva.site.records.TaskDirectories;
 import org.nareva.config.TaskRule;
-import org.nareva.site.training.TimeBuckets;
 import org.nareva.model.Trainer;
+import org.nareva.site.records.SnapshotWatcher;
+import org.nareva.site.records.TaskDirectories;
+import org.nareva.site.training.TimeBuckets;
 import org.nareva.site.training.TrainerTrial;
 import org.nareva.site.training.Training;
+import org.nareva.storage.ExponentialBackoff;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
- * One task after the first at a site. Its thread imports the records and runs the trainer's trial, as
- * a start of the site does for the first task, and then watches those records.
+ * One task after the first at a site. Its thread imports the records and runs the trainer's trial,
+ * as a start of the site does for the first task, and then watches those records.
  */
 final class JoinedTask implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(JoinedTask.class);
@@ -46,7 +40,11 @@ final class JoinedTask implements AutoCloseable {
     this.process = process;
     this.task = task;
     this.rule = rule;
-    thread = Thread.ofPlatform().daemon().name(first.config().getSelf().id() + "-" + task.getId()).unstarted(this::runTask);
+    thread =
+        Thread.ofPlatform()
+            .daemon()
+            .name(first.config().getSelf().id() + "-" + task.getId())
+            .unstarted(this::runTask);
   }
 
   static JoinedTask start(SiteContext first, SiteProcess process, Task task, TaskRule rule) {
@@ -99,7 +97,10 @@ final class JoinedTask implements AutoCloseable {
     getContext().snapshotWatcher().ifPresent(SnapshotWatcher::run);
   }
 
-  /** The region sees when this ends, so with real records that is the end of a {@link TimeBuckets bucket}. */
+  /**
+   * The region sees when this ends, so with real records that is the end of a {@link TimeBuckets
+   * bucket}.
+   */
   private boolean tryPreparation() throws InterruptedException {
     long startNanos = System.nanoTime();
     String siteId = first.config().getSelf().id();
@@ -112,12 +113,14 @@ final class JoinedTask implements AutoCloseable {
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }
-      LOGGER.error("{} declines task {} at no cost: {}", siteId, task.getId(), failure.getMessage());
+      LOGGER.error(
+          "{} declines task {} at no cost: {}", siteId, task.getId(), failure.getMessage());
     }
     try {
       if (TrainerTrial.hasRealRecords(config) && !first.training().sharesCores()) {
         Duration duration = context == null ? Duration.ZERO : context.training().getDuration();
-        TimeBuckets.sleepUntilBucketEnd(startNanos, Comparators.max(TrainerTrial.MIN_START_UP_TIME, duration));
+        TimeBuckets.sleepUntilBucketEnd(
+            startNanos, Comparators.max(TrainerTrial.MIN_START_UP_TIME, duration));
       }
     } finally {
       prepared = context;
@@ -127,7 +130,7 @@ final class JoinedTask implements AutoCloseable {
 
   private SiteContext createContext(NodeConfig config) throws IOException, InterruptedException {
     TaskDirectories.storeDefinition(config, task);
-    
+
     var models = new ModelCache(config.getTaskDirectory());
     Trainer trainer;
     process.getReloadPermit().acquire();
@@ -137,15 +140,19 @@ final class JoinedTask implements AutoCloseable {
       process.getReloadPermit().release();
     }
     try {
-      var training = new Training(config, TrainerTrial.run(config, trainer, first.training().sharesCores()));
-      return first.withTask(config, models, training, SnapshotWatcher.create(config, training, process.getReloadPermit()), process);
+      var training =
+          new Training(config, TrainerTrial.run(config, trainer, first.training().sharesCores()));
+      return first.withTask(
+          config,
+          models,
+          training,
+          SnapshotWatcher.create(config, training, process.getReloadPermit()),
+          process);
     } catch (IOException | RuntimeException failure) {
       closeTrainer(trainer);
       throw failure;
     }
   }
-
-  
 
   private static void closeTrainer(Trainer trainer) {
     try {

@@ -1,6 +1,5 @@
 package org.nareva.site;
 
-import java.util.Optional;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.nareva.documents.VersionSignatures;
@@ -19,7 +18,7 @@ final class ModelPrefetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(ModelPrefetcher.class);
 
   private final SiteContext site;
-private final SiteTasks tasks;
+  private final SiteTasks tasks;
   private @Nullable Thread thread;
 
   ModelPrefetcher(SiteContext site, SiteTasks tasks) {
@@ -61,7 +60,8 @@ private final SiteTasks tasks;
       SiteContext task = tasks.findReadyContext(version.getTask().getId()).orElse(null);
       if (task != null) {
         BlobRef model = task.selectModelFile(version, Versions.getTrainingModel(version));
-        task.models().prefetchModel(version, model, ModelCache.createSource(site.upstream(), version));
+        task.models()
+            .prefetchModel(version, model, ModelCache.createSource(site.upstream(), version));
       }
     } catch (IOException | RuntimeException failure) {
       if (Thread.interrupted()) {

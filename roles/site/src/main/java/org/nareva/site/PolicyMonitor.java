@@ -1,12 +1,12 @@
 package org.nareva.site;
 
 import java.util.Optional;
-import org.nareva.config.TaskRule;
 import org.jspecify.annotations.Nullable;
 import org.nareva.config.ConfigException;
 import org.nareva.config.FileStamp;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.SitePolicy;
+import org.nareva.config.TaskRule;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +42,7 @@ final class PolicyMonitor {
       String cause = "policy.toml has become stricter; restart the site to apply it";
       try {
         currentPolicy = SitePolicy.load(config.getPolicyFile());
-isPermitted = currentPolicy.permitsPolicy(config.getPolicy());
+        isPermitted = currentPolicy.permitsPolicy(config.getPolicy());
       } catch (ConfigException failure) {
         isPermitted = false;
         cause = String.valueOf(failure.getMessage());

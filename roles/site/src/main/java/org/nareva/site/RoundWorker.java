@@ -1,6 +1,5 @@
 package org.nareva.site;
 
-import org.nareva.protocol.v1.RoundTask;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,8 +9,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.nareva.client.RoundSubscription;
 import org.nareva.config.Member;
-import org.nareva.config.NodeConfig;
-import org.nareva.config.Settings;
 import org.nareva.documents.SiteHeader;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
@@ -19,6 +16,7 @@ import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.Refusal;
+import org.nareva.protocol.v1.RoundTask;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SiteBudget;
@@ -83,7 +81,7 @@ final class RoundWorker implements Runnable {
   public void run() {
     try {
       awaitTask();
-boolean isMoved = true;
+      boolean isMoved = true;
       while (isMoved) {
         long assignment = site.subscription().getView().getAssignment().getNumber();
         runAssignment();
@@ -104,9 +102,12 @@ boolean isMoved = true;
     reportEnd();
   }
 
-  /** The region waits for a site that prepares the task. A recorded release needs no preparation. */
+  /**
+   * The region waits for a site that prepares the task. A recorded release needs no preparation.
+   */
   private void awaitTask() throws InterruptedException {
-    if (site.taskReadiness() == Readiness.TASK_UNAVAILABLE && site.ledger().getLastKnownState().getLastRound() < round) {
+    if (site.taskReadiness() == Readiness.TASK_UNAVAILABLE
+        && site.ledger().getLastKnownState().getLastRound() < round) {
       site = tasks.awaitContext(task);
       stateMachine = site.createStateMachine();
       progress = site.createProgress(round);
@@ -248,7 +249,9 @@ boolean isMoved = true;
    */
   private void drawRelease(SiteAction.Draw draw) throws IOException, InterruptedException {
     Optional<Path> snapshotDirectory = site.getSnapshotDirectory();
-    var schedule = ReleaseSchedule.create(site.training().getDuration(), draw.spec().getCalibration().dimension());
+    var schedule =
+        ReleaseSchedule.create(
+            site.training().getDuration(), draw.spec().getCalibration().dimension());
     var release = new ScheduledRelease(site, draw, schedule);
     try (release) {
       Signed header = release.buildPayload(modelFile);

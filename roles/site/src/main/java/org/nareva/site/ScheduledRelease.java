@@ -89,7 +89,9 @@ final class ScheduledRelease implements AutoCloseable {
               site.listener().accept(new SiteEvent.ValuesMasked(round, start, values, count));
       Signed header =
           PlatformTask.call(
-              () -> builder.writePayload(update, draw.spec(), draw.totalSpent(), draw.taskSpent(), listener));
+              () ->
+                  builder.writePayload(
+                      update, draw.spec(), draw.totalSpent(), draw.taskSpent(), listener));
       site.listener().accept(new SiteEvent.ReleaseDrawn(round));
       PlatformTask.run(() -> builder.verifyPayload(header, draw.spec()));
       return header;

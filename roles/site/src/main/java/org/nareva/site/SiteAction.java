@@ -28,7 +28,8 @@ public sealed interface SiteAction {
    * Train from {@code model}, draw a release whether or not that succeeds, and commit its header
    * with {@code totalSpent} to the ledger under a valid grant.
    */
-  record Draw(RoundSpec spec, BlobRef model, long totalSpent, long taskSpent) implements SiteAction {}
+  record Draw(RoundSpec spec, BlobRef model, long totalSpent, long taskSpent)
+      implements SiteAction {}
 
   /**
    * Offer the recorded release, again if a new assignee needs it, and commit the receipt. Without

@@ -35,7 +35,9 @@ import org.nareva.site.training.UnpaidTrainingLimit;
  *
  * @param taskReadiness unless it is {@code READY}, the other parts are those of the first task
  */
-record SiteContext(NodeConfig config, Readiness taskReadiness,
+record SiteContext(
+    NodeConfig config,
+    Readiness taskReadiness,
     PolicyMonitor policyMonitor,
     Ledger ledger,
     SiteStorage storage,
@@ -53,17 +55,56 @@ record SiteContext(NodeConfig config, Readiness taskReadiness,
     RoundSubscription subscription,
     Consumer<SiteEvent> listener) {
   /** Returns the context of the task that {@code taskConfig} selects. */
-  SiteContext withTask(NodeConfig taskConfig, ModelCache taskModels, Training taskTraining, Optional<SnapshotWatcher> watcher, SiteProcess process) {
+  SiteContext withTask(
+      NodeConfig taskConfig,
+      ModelCache taskModels,
+      Training taskTraining,
+      Optional<SnapshotWatcher> watcher,
+      SiteProcess process) {
     return new SiteContext(
-        taskConfig, Readiness.READY, policyMonitor, ledger, new SiteStorage(taskConfig, process), storageMonitor, outbox, taskModels, taskTraining,
-        new TrainerRetrial(taskConfig, taskTraining), workspaces, standby, trialUpload, watcher, unpaidTrainingLimit, upstream, subscription, listener);
+        taskConfig,
+        Readiness.READY,
+        policyMonitor,
+        ledger,
+        new SiteStorage(taskConfig, process),
+        storageMonitor,
+        outbox,
+        taskModels,
+        taskTraining,
+        new TrainerRetrial(taskConfig, taskTraining),
+        workspaces,
+        standby,
+        trialUpload,
+        watcher,
+        unpaidTrainingLimit,
+        upstream,
+        subscription,
+        listener);
   }
 
-  /** Returns a context that declines every round for {@code cause}, but delivers a recorded release. */
+  /**
+   * Returns a context that declines every round for {@code cause}, but delivers a recorded release.
+   */
   SiteContext withoutTask(Readiness cause) {
     return new SiteContext(
-        config, cause, policyMonitor, ledger, storage, storageMonitor, outbox, models, training,
-        retrial, workspaces, standby, trialUpload, snapshotWatcher, unpaidTrainingLimit, upstream, subscription, listener);
+        config,
+        cause,
+        policyMonitor,
+        ledger,
+        storage,
+        storageMonitor,
+        outbox,
+        models,
+        training,
+        retrial,
+        workspaces,
+        standby,
+        trialUpload,
+        snapshotWatcher,
+        unpaidTrainingLimit,
+        upstream,
+        subscription,
+        listener);
   }
 
   SiteStateMachine createStateMachine() {
@@ -105,7 +146,7 @@ record SiteContext(NodeConfig config, Readiness taskReadiness,
   SiteBudget createBudgetReport() throws IOException {
     LedgerState state = ledger.getState();
     long totalSpent = state.totalSpent();
-NodeConfig first = config.selectFirstTask();
+    NodeConfig first = config.selectFirstTask();
     return SiteBudget.newBuilder()
         .setTotalSpent(totalSpent)
         .setMaxTotalSpent(state.getOpenDoubt() == null ? 0 : state.getMaxTotal())

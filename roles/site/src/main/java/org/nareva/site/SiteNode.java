@@ -1,6 +1,5 @@
 package org.nareva.site;
 
-import org.nareva.protocol.v1.RoundTask;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +25,7 @@ import org.nareva.model.Trainer;
 import org.nareva.model.hospital.ReadmissionTrainer;
 import org.nareva.model.patient.PatientTrainer;
 import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.RoundTask;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.records.RecordSource;
 import org.nareva.records.Snapshot;
@@ -74,7 +74,7 @@ public final class SiteNode implements AutoCloseable {
 
   private final SiteContext site;
   private final SiteTasks tasks;
-private final ModelPrefetcher prefetcher;
+  private final ModelPrefetcher prefetcher;
   private final String siteId;
   private final DirectoryLock lock;
 
@@ -87,7 +87,7 @@ private final ModelPrefetcher prefetcher;
     this.siteId = site.config().getSelf().id();
     this.lock = lock;
     tasks = new SiteTasks(site, process);
-prefetcher = new ModelPrefetcher(site, tasks);
+    prefetcher = new ModelPrefetcher(site, tasks);
 
     supervisorThread = Thread.ofVirtual().name(siteId).unstarted(this::superviseRounds);
     storageThread = Thread.ofVirtual().name(siteId + "-storage").unstarted(site.storageMonitor());
@@ -150,7 +150,9 @@ prefetcher = new ModelPrefetcher(site, tasks);
               () -> SiteContext.withdrawCheckIn(subscription));
       var site =
           new SiteContext(
-              config, Readiness.READY, new PolicyMonitor(config),
+              config,
+              Readiness.READY,
+              new PolicyMonitor(config),
               ledger,
               new SiteStorage(config, process),
               storageMonitor,
@@ -196,7 +198,8 @@ prefetcher = new ModelPrefetcher(site, tasks);
     };
   }
 
-  private static Trainer createModelTrainer(NodeConfig config, SnapshotStore store) throws IOException {
+  private static Trainer createModelTrainer(NodeConfig config, SnapshotStore store)
+      throws IOException {
     if (config.getTrainer().isPresent()) {
       if (config.getRoster().getSettings().optimizer() == Optimizer.CALIBRATED) {
         LOGGER.warn(
@@ -211,8 +214,10 @@ prefetcher = new ModelPrefetcher(site, tasks);
       throw new ConfigException(
           "the federation has its own model, so " + config.getFile() + " needs a [trainer] table");
     }
-    if (config.getRecords() instanceof RecordsConfig.Csv && config.getRoster().getSettings().records() == null) {
-      throw new ConfigException("the task has no [records] table, so its rule in policy.toml needs a trainer");
+    if (config.getRecords() instanceof RecordsConfig.Csv
+        && config.getRoster().getSettings().records() == null) {
+      throw new ConfigException(
+          "the task has no [records] table, so its rule in policy.toml needs a trainer");
     }
     int dimension = config.getRoster().getSettings().dimension();
     return switch (config.getRecords()) {
@@ -276,8 +281,8 @@ prefetcher = new ModelPrefetcher(site, tasks);
   public void close() {
     stopThread(supervisorThread);
     prefetcher.stop();
-tasks.close();
-stopThread(storageThread);
+    tasks.close();
+    stopThread(storageThread);
     site.trialUpload().findRunningThread().ifPresent(SiteNode::stopThread);
     site.standby().findRunningThread().ifPresent(SiteNode::stopThread);
     site.subscription().close();
@@ -335,7 +340,8 @@ stopThread(storageThread);
   }
 
   /** Returns a view of {@code round} that shows it closed, once its worker has ended. */
-  private RoundView runRound(long round, RoundTask task, long firstRound) throws InterruptedException {
+  private RoundView runRound(long round, RoundTask task, long firstRound)
+      throws InterruptedException {
     prefetcher.stop();
     var worker = new RoundWorker(tasks, task, round, firstRound);
     Thread thread = Thread.ofVirtual().name(siteId + "-round-" + round).start(worker);

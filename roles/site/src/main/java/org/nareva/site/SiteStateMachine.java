@@ -1,6 +1,5 @@
 package org.nareva.site;
 
-import org.nareva.config.Task;
 import com.google.protobuf.ByteString;
 import java.util.EnumSet;
 import java.util.Locale;
@@ -8,6 +7,7 @@ import java.util.Set;
 import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.config.SitePolicy;
+import org.nareva.config.Task;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.SiteHeader;
 import org.nareva.documents.VersionSignatures;
@@ -50,7 +50,8 @@ public final class SiteStateMachine {
           Reason.POLICY_VIOLATION, "policy.toml has become stricter or invalid; restart the site");
 
   static final Refusal TASK_REFUSAL =
-      RefusedException.createRefusal(Reason.POLICY_VIOLATION, "the site's policy does not join this task");
+      RefusedException.createRefusal(
+          Reason.POLICY_VIOLATION, "the site's policy does not join this task");
 
   static final Refusal TRIAL_PENDING_REFUSAL =
       RefusedException.createRefusal(
@@ -195,7 +196,8 @@ public final class SiteStateMachine {
       return new SiteAction.AwaitSpec();
     }
     RoundSpec spec = verifySpec(view.getSpec(), progress.round(), model);
-    return new SiteAction.Draw(spec, model, ledger.totalSpent() + spec.getCost(), getTaskSpent(ledger) + spec.getCost());
+    return new SiteAction.Draw(
+        spec, model, ledger.totalSpent() + spec.getCost(), getTaskSpent(ledger) + spec.getCost());
   }
 
   private long getTaskSpent(LedgerState ledger) {
@@ -205,7 +207,9 @@ public final class SiteStateMachine {
   /** The first task's share in the roster only sets its allowance, as the roster's cap does. */
   private void checkTaskShare(LedgerState ledger) {
     long taskCap =
-        Math.min(budget.getTaskCap(), roster.findTask().isPresent() ? roster.getSettings().budget().getTaskCap() : cap);
+        Math.min(
+            budget.getTaskCap(),
+            roster.findTask().isPresent() ? roster.getSettings().budget().getTaskCap() : cap);
     if (maxCost > taskCap - getTaskSpent(ledger)) {
       throw new RefusedException(
           Reason.BUDGET_EXHAUSTED,
@@ -216,7 +220,8 @@ public final class SiteStateMachine {
   private SiteAction decideDownload(RoundView view) {
     checkModel(view.getModel());
     Version base = VersionSignatures.verify(view.getBaseVersion(), roster);
-    if (!Versions.getTrainingModel(base).equals(view.getModel()) || !base.getTask().getId().equals(roster.getTaskId())) {
+    if (!Versions.getTrainingModel(base).equals(view.getModel())
+        || !base.getTask().getId().equals(roster.getTaskId())) {
       throw new RefusedException(
           Reason.INVALID_MODEL, "the model is not that of the signed version " + base.getNumber());
     }
@@ -241,7 +246,8 @@ public final class SiteStateMachine {
       throw new RefusedException(TASK_REFUSAL);
     }
     if (progress.readiness() == Readiness.TASK_UNAVAILABLE) {
-      throw new RefusedException(Reason.RECORDS_UNAVAILABLE, "the site has no valid records or trainer for this task");
+      throw new RefusedException(
+          Reason.RECORDS_UNAVAILABLE, "the site has no valid records or trainer for this task");
     }
     if (!acceptsUnit) {
       throw new RefusedException(
@@ -260,7 +266,7 @@ public final class SiteStateMachine {
               budget.epsilon()));
     }
     checkTaskShare(ledger);
-long rosterAllowance = roster.getSettings().budget().getAllowance();
+    long rosterAllowance = roster.getSettings().budget().getAllowance();
     if (rosterAllowance > maxCost) {
       throw new RefusedException(
           Reason.POLICY_VIOLATION,
@@ -317,7 +323,8 @@ long rosterAllowance = roster.getSettings().budget().getAllowance();
   private RoundSpec verifySpec(ByteString bytes, long round, BlobRef model) {
     RoundSpec spec = RoundSpec.verify(bytes, roster);
     if (!spec.getRoster().findTask().equals(roster.findTask())) {
-      throw new RefusedException(Reason.INVALID_SPEC, "the spec is for another task than the round");
+      throw new RefusedException(
+          Reason.INVALID_SPEC, "the spec is for another task than the round");
     }
     if (spec.getRound() != round) {
       throw new RefusedException(

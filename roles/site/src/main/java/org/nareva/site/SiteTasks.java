@@ -1,21 +1,22 @@
 package org.nareva.site;
 
-import org.nareva.config.ConfigException;
-import java.util.HashMap;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
 import java.util.Optional;
-import org.nareva.protocol.RefusedException;
-import org.nareva.config.Roster;
-import org.nareva.protocol.v1.RoundTask;
 import java.util.Set;
+import org.nareva.config.ConfigException;
+import org.nareva.config.Roster;
 import org.nareva.config.Task;
-import org.nareva.documents.TaskDefinitions;
-import org.nareva.site.records.TaskDirectories;
 import org.nareva.config.TaskRule;
+import org.nareva.documents.TaskDefinitions;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.RoundTask;
+import org.nareva.site.records.TaskDirectories;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The tasks that a running site has joined. Thread-safe.
  *
@@ -35,7 +36,9 @@ final class SiteTasks implements AutoCloseable {
     this.process = process;
   }
 
-  /** Returns the context for {@code task}, and starts to prepare a new one. Does not wait for that. */
+  /**
+   * Returns the context for {@code task}, and starts to prepare a new one. Does not wait for that.
+   */
   SiteContext getContext(RoundTask task) {
     return findJoined(task).map(JoinedTask::getContext).orElseGet(() -> getUnjoinedContext(task));
   }
@@ -51,7 +54,8 @@ final class SiteTasks implements AutoCloseable {
     String id = context.config().getRoster().getTaskId();
     JoinedTask joined = tasksById.get(id);
     return id.equals(Task.FIRST_ID)
-        || (joined != null && first.policyMonitor().findTaskRule(id).equals(Optional.of(joined.getRule())));
+        || (joined != null
+            && first.policyMonitor().findTaskRule(id).equals(Optional.of(joined.getRule())));
   }
 
   synchronized Optional<SiteContext> findReadyContext(String taskId) {
@@ -59,11 +63,12 @@ final class SiteTasks implements AutoCloseable {
         ? Optional.of(first)
         : Optional.ofNullable(tasksById.get(taskId))
             .map(JoinedTask::getContext)
-            .filter(context -> context.taskReadiness() == Readiness.READY)
-            ;
+            .filter(context -> context.taskReadiness() == Readiness.READY);
   }
 
-  /** Deletes the models and the copies of records of all other tasks. Requires that no round runs. */
+  /**
+   * Deletes the models and the copies of records of all other tasks. Requires that no round runs.
+   */
   synchronized void retainTasks(List<String> ids) throws IOException {
     for (String id : Set.copyOf(tasksById.keySet())) {
       if (!ids.contains(id)) {
@@ -92,7 +97,8 @@ final class SiteTasks implements AutoCloseable {
     }
     try {
       Roster roster = TaskDefinitions.verify(roundTask.getDefinition(), first.config().getRoster());
-      Task task = roster.findTask().orElseThrow(() -> new ConfigException("its definition is empty"));
+      Task task =
+          roster.findTask().orElseThrow(() -> new ConfigException("its definition is empty"));
       TaskRule rule = selectRule(roster);
       JoinedTask joined = tasksById.get(task.getId());
       if (joined == null || !joined.getTask().equals(task) || !joined.getRule().equals(rule)) {
@@ -115,12 +121,16 @@ final class SiteTasks implements AutoCloseable {
   private TaskRule selectRule(Roster roster) {
     String id = roster.getTaskId();
     TaskRule rule =
-        first.policyMonitor().findTaskRule(id).orElseThrow(() -> new ConfigException("policy.toml has no table [tasks." + id + "]"));
+        first
+            .policyMonitor()
+            .findTaskRule(id)
+            .orElseThrow(() -> new ConfigException("policy.toml has no table [tasks." + id + "]"));
     rule.findUnlistedColumn(roster)
         .ifPresent(
             column -> {
               throw new ConfigException(
-                  "task %s reads the column \"%s\", which its rule in policy.toml does not list".formatted(id, column));
+                  "task %s reads the column \"%s\", which its rule in policy.toml does not list"
+                      .formatted(id, column));
             });
     return rule;
   }

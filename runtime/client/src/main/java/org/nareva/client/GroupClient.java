@@ -241,12 +241,16 @@ public final class GroupClient implements Upstream {
         });
   }
 
-  /** As {@link #getSignedVersion}, by the numbers of the task that this client's configuration selects. */
+  /**
+   * As {@link #getSignedVersion}, by the numbers of the task that this client's configuration
+   * selects.
+   */
   public Version getTaskVersion(OptionalLong number, Duration timeout) throws InterruptedException {
     return getTaskVersion(config.getRoster().getTaskId(), number, timeout);
   }
 
-  public Version getTaskVersion(String taskId, OptionalLong number, Duration timeout) throws InterruptedException {
+  public Version getTaskVersion(String taskId, OptionalLong number, Duration timeout)
+      throws InterruptedException {
     VersionRequest.Builder request = VersionRequest.newBuilder().setTaskId(taskId);
     number.ifPresent(request::setNumber);
     Operation operation = createOperation("GetVersion", timeout);
@@ -332,7 +336,9 @@ public final class GroupClient implements Upstream {
       PublishRequest request, @Nullable Path file, Duration timeout, LongConsumer onProgress)
       throws IOException, InterruptedException {
     BlobRef weights =
-        !request.hasRepublishedVersion() ? request.getFile() : Versions.parse(getVersion(OptionalLong.of(request.getRepublishedVersion()), timeout))
+        !request.hasRepublishedVersion()
+            ? request.getFile()
+            : Versions.parse(getVersion(OptionalLong.of(request.getRepublishedVersion()), timeout))
                 .getWeights();
     ByteString claimed =
         createOperation("PublishModel", timeout)

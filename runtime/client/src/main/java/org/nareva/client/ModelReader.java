@@ -1,9 +1,5 @@
 package org.nareva.client;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
-import org.nareva.config.Task;
-import org.nareva.documents.Versions;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -15,14 +11,18 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.VerificationException.Kind;
 import org.nareva.config.CertifiedRoster;
 import org.nareva.config.ConfigException;
 import org.nareva.config.Roster;
+import org.nareva.config.Task;
 import org.nareva.documents.Artifact;
 import org.nareva.documents.VersionSignatures;
+import org.nareva.documents.Versions;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
@@ -120,8 +120,8 @@ public final class ModelReader implements AutoCloseable {
   }
 
   /**
-   * Returns a record of any task, or the last one, after verifying only its signatures. It is for an
-   * auditor, which verifies the whole chain itself.
+   * Returns a record of any task, or the last one, after verifying only its signatures. It is for
+   * an auditor, which verifies the whole chain itself.
    */
   public PublishedVersion getUnlinkedVersion(OptionalLong number) throws InterruptedException {
     return endpoints.readFromAnyEndpoint(
@@ -131,7 +131,9 @@ public final class ModelReader implements AutoCloseable {
           }
           String path = getRecordPath(number.getAsLong()) + "/signed_record";
           return verifySigned(
-              endpoint, endpoints.fetchDocument(endpoint, path), version -> version.getNumber() == number.getAsLong());
+              endpoint,
+              endpoints.fetchDocument(endpoint, path),
+              version -> version.getNumber() == number.getAsLong());
         });
   }
 
@@ -142,7 +144,8 @@ public final class ModelReader implements AutoCloseable {
       if (e.getReason() != Reason.NOT_FOUND || hasSeenTasks) {
         throw e;
       }
-      return endpoints.fetchDocument(endpoint, "models/latest/signed_record"); // A release before 0.5.0.
+      return endpoints.fetchDocument(
+          endpoint, "models/latest/signed_record"); // A release before 0.5.0.
     }
   }
 
@@ -221,7 +224,8 @@ public final class ModelReader implements AutoCloseable {
   public ByteString getRosterFile(long number) throws InterruptedException {
     return endpoints.readFromAnyEndpoint(
         endpoint ->
-            ByteString.copyFrom(endpoints.fetchDocument(endpoint, getRecordPath(number) + "/roster")));
+            ByteString.copyFrom(
+                endpoints.fetchDocument(endpoint, getRecordPath(number) + "/roster")));
   }
 
   @Override
@@ -242,11 +246,14 @@ public final class ModelReader implements AutoCloseable {
 
   private List<ByteString> fetchChainRecords(URI endpoint, long first, long last)
       throws IOException, InterruptedException {
-    return VersionChain.parseFrom(fetchSavedDocument(endpoint, getRecordPath(last), "chain?first=" + first))
+    return VersionChain.parseFrom(
+            fetchSavedDocument(endpoint, getRecordPath(last), "chain?first=" + first))
         .getRecordsList();
   }
 
-  /** The version at {@code path} is known to be saved, so NOT_FOUND is a failure of the endpoint. */
+  /**
+   * The version at {@code path} is known to be saved, so NOT_FOUND is a failure of the endpoint.
+   */
   private byte[] fetchSavedDocument(URI endpoint, String path, String name)
       throws IOException, InterruptedException {
     try {
@@ -256,7 +263,9 @@ public final class ModelReader implements AutoCloseable {
         throw e;
       }
       throw new IOException(
-          "the server lacks version %s, so its history is outdated or forked".formatted(path.substring(path.lastIndexOf('/') + 1)), e);
+          "the server lacks version %s, so its history is outdated or forked"
+              .formatted(path.substring(path.lastIndexOf('/') + 1)),
+          e);
     }
   }
 
@@ -268,17 +277,20 @@ public final class ModelReader implements AutoCloseable {
         requested.isPresent() && requested.getAsLong() <= highestTaskVersion.get()
             ? fetchSavedDocument(endpoint, path, "signed_record")
             : endpoints.fetchDocument(endpoint, path + "/signed_record");
-    return verifySigned(endpoint, document, version -> Versions.isTaskVersion(version, taskId, requested));
+    return verifySigned(
+        endpoint, document, version -> Versions.isTaskVersion(version, taskId, requested));
   }
 
-  private PublishedVersion verifySigned(URI endpoint, byte[] document, Predicate<Version> isRequested)
+  private PublishedVersion verifySigned(
+      URI endpoint, byte[] document, Predicate<Version> isRequested)
       throws IOException, InterruptedException {
     SignedVersion signed = SignedVersion.parseFrom(document);
     Version claimed = Version.parseFrom(signed.getRecord());
     long number = claimed.getNumber();
     if (!isRequested.test(claimed)) {
       throw new IOException(
-          "received version %d, expected another version or task".formatted(Versions.getTaskVersion(claimed)));
+          "received version %d, expected another version or task"
+              .formatted(Versions.getTaskVersion(claimed)));
     }
     Roster known = newestRoster;
     try {

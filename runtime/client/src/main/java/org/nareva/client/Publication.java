@@ -1,6 +1,5 @@
 package org.nareva.client;
 
-import org.nareva.protocol.v1.TaskPosition;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusException;
@@ -14,6 +13,7 @@ import org.nareva.documents.OperatorApprovals;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.PublishReply;
 import org.nareva.protocol.v1.PublishRequest;
+import org.nareva.protocol.v1.TaskPosition;
 import org.nareva.protocol.v1.Version;
 
 /** An operator's request to save {@code weights} as the next version. */
@@ -47,7 +47,7 @@ record Publication(
             .setRepublishedVersion(request.getRepublishedVersion())
             .setApprovedVersion(request.getApprovedVersion())
             .setTask(TaskPosition.newBuilder().setId(request.getTaskId()))
-.setWeights(weights);
+            .setWeights(weights);
     return request.toBuilder()
         .setApproval(OperatorApprovals.sign(operator.getIdentity(), version))
         .build();

@@ -23,8 +23,6 @@ final class SeenVersions {
   /** The keys are consecutive. */
   private final NavigableMap<Long, ByteString> hashesByNumber = new TreeMap<>();
 
-  
-
   /** Adds a signed version and the records that link it, or throws and changes nothing. */
   synchronized void addVersion(long number, ByteString hash, ChainSource source)
       throws IOException, InterruptedException {
@@ -45,7 +43,6 @@ final class SeenVersions {
       }
     }
     hashesByNumber.putAll(chain);
-    
   }
 
   private static Map<Long, ByteString> fetchChain(

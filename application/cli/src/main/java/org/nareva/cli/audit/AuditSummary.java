@@ -1,12 +1,11 @@
 package org.nareva.cli.audit;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.Map;
-import org.nareva.config.Task;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import org.nareva.audit.AuditState;
@@ -15,6 +14,7 @@ import org.nareva.audit.AuditState.VersionEntry;
 import org.nareva.audit.Auditor;
 import org.nareva.cli.common.Output;
 import org.nareva.config.Roster;
+import org.nareva.config.Task;
 import org.nareva.privacy.Accountant;
 
 /** The result of a successful audit, in the form that {@code audit --json} prints. */
@@ -29,8 +29,12 @@ public record AuditSummary(
     double delta,
     List<OperatorVersion> operatorVersions,
     List<AuditState.Restore> restores,
-    @Nullable Site site, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TaskRecords> tasks) {
-  /** {@code records} has the number of each version's record, by which the other fields name versions. */
+    @Nullable Site site,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TaskRecords> tasks) {
+  /**
+   * {@code records} has the number of each version's record, by which the other fields name
+   * versions.
+   */
   record TaskRecords(String id, List<Integer> records) {}
 
   /** A version whose model an operator chose: a supplied file, or a copy of an earlier version. */
@@ -62,7 +66,8 @@ public record AuditSummary(
         delta,
         operatorVersions,
         state.getRestores().stream().map(restore -> omitReturnedVersions(restore, state)).toList(),
-        siteId == null ? null : createSite(state, siteId, delta), listTasks(state));
+        siteId == null ? null : createSite(state, siteId, delta),
+        listTasks(state));
   }
 
   private static List<TaskRecords> listTasks(AuditState state) {
@@ -99,7 +104,9 @@ public record AuditSummary(
       out.println("This report numbers the records of all tasks together.");
     }
     for (TaskRecords task : tasks) {
-      out.printf("Task %s: its versions 0 to %d are records %s.%n", task.id(), task.records().size() - 1, formatRanges(task.records()));
+      out.printf(
+          "Task %s: its versions 0 to %d are records %s.%n",
+          task.id(), task.records().size() - 1, formatRanges(task.records()));
     }
     out.printf("The hash of version %d is %s.%n", latestVersion, latestHash);
     out.printf(

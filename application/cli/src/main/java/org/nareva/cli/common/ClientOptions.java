@@ -110,16 +110,20 @@ class ClientOptions {
   }
 
   /**
-   * Repeats {@code request}, whose reply the leader delays while too few key holders store its effect.
+   * Repeats {@code request}, whose reply the leader delays while too few key holders store its
+   * effect.
    *
    * @param effect what holds even if they do not
    */
-  public void sendWitnessedControl(NodeConfig operator, ControlRequest request, String effect) throws InterruptedException {
+  public void sendWitnessedControl(NodeConfig operator, ControlRequest request, String effect)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + getTimeout().toNanos();
     while (sendControl(operator, request).getIsUnwitnessed()) {
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new IllegalStateException(
-            effect + ", but too few key holders store the " + (request.hasChangeTask() ? "change" : "pause")
+            effect
+                + ", but too few key holders store the "
+                + (request.hasChangeTask() ? "change" : "pause")
                 + ", so a restore of the national group would undo it; repeat this command once 5 of them run");
       }
     }

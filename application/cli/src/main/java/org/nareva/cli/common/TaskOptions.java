@@ -1,17 +1,18 @@
 package org.nareva.cli.common;
-import picocli.CommandLine.Option;
 
-import java.time.Duration;
-import org.nareva.client.GroupClient;
 import java.io.IOException;
-import org.nareva.config.NodeConfig;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.OptionalLong;
-import org.nareva.protocol.v1.Reason;
-import org.nareva.protocol.RefusedException;
+import org.nareva.client.GroupClient;
+import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
 import org.nareva.config.Task;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Reason;
 import org.nareva.site.records.TaskDirectories;
-import java.io.UncheckedIOException;
+import picocli.CommandLine.Option;
+
 /** The arguments of a command on one task's models. Its configuration has that task's settings. */
 public final class TaskOptions extends ClientOptions {
   @Option(names = "--task", paramLabel = "ID", description = "Default: main, the first task.")
@@ -30,7 +31,8 @@ public final class TaskOptions extends ClientOptions {
   }
 
   /** A site that runs the task needs no connection for this. */
-  public static NodeConfig selectTask(NodeConfig config, String id, Duration timeout) throws IOException, InterruptedException {
+  public static NodeConfig selectTask(NodeConfig config, String id, Duration timeout)
+      throws IOException, InterruptedException {
     if (id.equals(Task.FIRST_ID)) {
       return config;
     }
@@ -43,9 +45,13 @@ public final class TaskOptions extends ClientOptions {
       refreshRoster(config, timeout);
     }
     try (GroupClient client = openReader(config, timeout)) {
-      return config.selectTask(Task.parse(client.getTaskVersion(id, OptionalLong.of(0), timeout).getTask().getDefinition()));
+      return config.selectTask(
+          Task.parse(
+              client.getTaskVersion(id, OptionalLong.of(0), timeout).getTask().getDefinition()));
     } catch (RefusedException e) {
-      throw e.getReason() == Reason.NOT_FOUND ? new IllegalArgumentException(e.getRefusal().getDetail(), e) : e;
+      throw e.getReason() == Reason.NOT_FOUND
+          ? new IllegalArgumentException(e.getRefusal().getDetail(), e)
+          : e;
     }
   }
 }

@@ -1,9 +1,5 @@
 package org.nareva.cli.ledger;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Set;
-import org.nareva.config.Task;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import de.siegmar.fastcsv.writer.CsvWriter;
@@ -14,12 +10,16 @@ import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.nareva.cli.common.Output;
 import org.nareva.config.NodeConfig;
+import org.nareva.config.Task;
 import org.nareva.privacy.Accountant;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Header;
@@ -57,7 +57,9 @@ final class LedgerCommand implements Callable<Integer> {
       double rhoSpent,
       double epsilonSpent,
       String headerSha256,
-      String payloadSha256, String training, String task) {}
+      String payloadSha256,
+      String training,
+      String task) {}
 
   private record Note(long round, String recordedAt, String kind, String description) {}
 
@@ -185,7 +187,8 @@ final class LedgerCommand implements Callable<Integer> {
         Accountant.computeEpsilonForUnits(header.getTotalSpent(), delta),
         Hashes.toHex(Hashes.compute(entry.signedHeader().getBody())),
         Hashes.toHex(header.getPayload().getHash()),
-        formatName(entry.training()), entry.origin() == LedgerEntry.Origin.ASSUMED ? "" : Task.formatName(header.getTaskId()));
+        formatName(entry.training()),
+        entry.origin() == LedgerEntry.Origin.ASSUMED ? "" : Task.formatName(header.getTaskId()));
   }
 
   /** No cell can start with a character that a spreadsheet takes for a formula. */
@@ -201,7 +204,9 @@ final class LedgerCommand implements Callable<Integer> {
         "rho_spent",
         "epsilon_spent",
         "header_sha256",
-        "payload_sha256", "training", "task");
+        "payload_sha256",
+        "training",
+        "task");
     for (Release release : export.releases()) {
       writer.writeRecord(
           export.site(),
@@ -213,7 +218,9 @@ final class LedgerCommand implements Callable<Integer> {
           BigDecimal.valueOf(release.rhoSpent()).toPlainString(),
           BigDecimal.valueOf(release.epsilonSpent()).toPlainString(),
           release.headerSha256(),
-          release.payloadSha256(), release.training(), release.task());
+          release.payloadSha256(),
+          release.training(),
+          release.task());
     }
     writer.flush();
   }
@@ -244,7 +251,11 @@ final class LedgerCommand implements Callable<Integer> {
     if (!Set.of(Task.FIRST_NAME).containsAll(costsByTask.keySet())) {
       costsByTask.forEach(
           (task, rho) ->
-              out.printf(Locale.ROOT, "The listed releases of task %s cost %.2f%% of rho.%n", task, 100 * rho / export.budget().rhoCap()));
+              out.printf(
+                  Locale.ROOT,
+                  "The listed releases of task %s cost %.2f%% of rho.%n",
+                  task,
+                  100 * rho / export.budget().rhoCap()));
     }
   }
 
@@ -269,7 +280,7 @@ final class LedgerCommand implements Callable<Integer> {
                     100 * budget.rhoRemaining() / budget.rhoCap(),
                     budget.describeForecast()))));
     printTaskShares(out, export);
-if (budget.policyConflict() != null) {
+    if (budget.policyConflict() != null) {
       out.println("Warning: " + budget.policyConflict());
     }
     export.warnings().forEach(warning -> out.println("Warning: " + warning));

@@ -1,6 +1,5 @@
 package org.nareva.cli.ledger;
 
-import org.nareva.config.TaskRule;
 import static org.nareva.cli.common.Output.formatEpsilon;
 import static org.nareva.cli.common.Output.formatNumber;
 
@@ -22,6 +21,7 @@ import org.nareva.config.PrivacyUnit;
 import org.nareva.config.Roster;
 import org.nareva.config.Settings;
 import org.nareva.config.SitePolicy;
+import org.nareva.config.TaskRule;
 import org.nareva.privacy.Accountant;
 import org.nareva.privacy.Budget;
 import org.nareva.privacy.Calibration;
@@ -118,7 +118,9 @@ final class PrivacyReport {
                     ? "Spent: " + ledger.get().describeSpend(status) + "."
                     : "There is no ledger here. The next line assumes that nothing was spent.",
                 status.describeForecast())
-        + policy.taskRules().stream().map(PrivacyReport::describeTaskRule).collect(Collectors.joining())
+        + policy.taskRules().stream()
+            .map(PrivacyReport::describeTaskRule)
+            .collect(Collectors.joining())
         + ledger.stream()
             .flatMap(snapshot -> snapshot.listWarnings().stream())
             .map(warning -> "- Warning: " + warning + "\n")

@@ -1,11 +1,10 @@
 package org.nareva.cli.model;
 
-import org.nareva.cli.common.TaskOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import org.nareva.cli.common.ClientOptions;
+import org.nareva.cli.common.TaskOptions;
 import org.nareva.config.NodeConfig;
 import org.nareva.derivation.ModelDescriptions;
 import org.nareva.model.ModelDescription;

@@ -1,8 +1,8 @@
 package org.nareva.cli.model;
 
-import org.nareva.documents.Versions;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.nareva.documents.Versions;
 import org.nareva.model.hospital.RiskCalibration;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Version;

@@ -1,6 +1,5 @@
 package org.nareva.cli.model;
 
-import org.nareva.documents.Versions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.client.UnavailableException;
 import org.nareva.config.NodeConfig;
+import org.nareva.documents.Versions;
 import org.nareva.model.ModelDescription;
 import org.nareva.model.ModelFile;
 import org.nareva.protocol.RefusedException;
@@ -90,7 +90,8 @@ final class ModelFiles {
       throws IOException, InterruptedException {
     BlobRef weights = Blobs.toRef(BlobId.compute(file));
     try (GroupClient client = ClientOptions.openReader(config, timeout)) {
-      Version latest = client.getTaskVersion(OptionalLong.empty(), timeout); for (long number = Versions.getTaskVersion(latest); number >= 0; number--) {
+      Version latest = client.getTaskVersion(OptionalLong.empty(), timeout);
+      for (long number = Versions.getTaskVersion(latest); number >= 0; number--) {
         if (hasWeights(client, number, weights, timeout)) {
           return true;
         }
@@ -103,9 +104,9 @@ final class ModelFiles {
 
   private static boolean hasWeights(
       GroupClient client, long number, BlobRef weights, Duration timeout)
-      throws InterruptedException { try { return client.getTaskVersion(OptionalLong.of(number), timeout)
-          .getWeights()
-          .equals(weights);
+      throws InterruptedException {
+    try {
+      return client.getTaskVersion(OptionalLong.of(number), timeout).getWeights().equals(weights);
     } catch (RefusedException e) {
       if (e.getReason() == Reason.NOT_FOUND) {
         return false; // A restore can leave a gap in the version numbers.

@@ -1,7 +1,5 @@
 package org.nareva.cli.model;
 
-import org.nareva.cli.common.Publications;
-import org.nareva.cli.common.TaskOptions;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -14,13 +12,12 @@ import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.nareva.cli.common.ClientOptions;
-import org.nareva.cli.common.ProgressBar;
+import org.nareva.cli.common.Publications;
+import org.nareva.cli.common.TaskOptions;
 import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.client.RosterWatcher;
-import org.nareva.client.UnavailableException;
 import org.nareva.config.NodeConfig;
-import org.nareva.config.Schedule;
 import org.nareva.derivation.ModelDescriptions;
 import org.nareva.documents.Versions;
 import org.nareva.model.ModelDescription.Privacy;
@@ -85,25 +82,34 @@ abstract class PublishCommand implements Callable<Integer> {
 
   int publishModel(NodeConfig config, PublishRequest.Builder request, @Nullable Path file)
       throws IOException, InterruptedException {
-    request.setRequestId(ByteString.copyFrom(requestId)).setAllowNewLayout(allowNewLayout).setTaskId(config.getRoster().getTaskId());
+    request
+        .setRequestId(ByteString.copyFrom(requestId))
+        .setAllowNewLayout(allowNewLayout)
+        .setTaskId(config.getRoster().getTaskId());
     Version version;
     try (GroupClient client = ClientOptions.openClient(config)) {
       // Fails within --timeout if the federation is down, instead of after a round's duration.
-      long latest = Versions.getTaskVersion(client.getTaskVersion(OptionalLong.empty(), options.getTimeout()));
-      if (latest != printedNumber) { printedNumber = latest;
+      long latest =
+          Versions.getTaskVersion(
+              client.getTaskVersion(OptionalLong.empty(), options.getTimeout()));
+      if (latest != printedNumber) {
+        printedNumber = latest;
         spec.commandLine()
             .getErr()
             .printf(
                 "The latest version is %d. Waiting for any round in progress to end.%n",
                 printedNumber);
       }
-      version = Publications.sendRequest(client, request.build(), file, computeTimeout(config), spec.commandLine().getErr());
+      version =
+          Publications.sendRequest(
+              client, request.build(), file, computeTimeout(config), spec.commandLine().getErr());
     }
     spec.commandLine()
         .getOut()
         .printf(
             "Saved version %d (SHA-256 %s). %s.%n",
-            Versions.getTaskVersion(version), Hashes.toHex(version.getWeights().getHash()),
+            Versions.getTaskVersion(version),
+            Hashes.toHex(version.getWeights().getHash()),
             version.getApprovedVersion() > 0
                 ? "It records the approval of version %d, and leaves the model in training unchanged"
                     .formatted(Versions.getApprovedTaskVersion(version))
@@ -123,7 +129,9 @@ abstract class PublishCommand implements Callable<Integer> {
     try (GroupClient client = ClientOptions.openClient(config)) {
       return client.getTaskVersion(OptionalLong.of(version), options.getTimeout()).getNumber();
     } catch (RefusedException e) {
-      throw e.getReason() == Reason.NOT_FOUND ? new IllegalArgumentException(e.getRefusal().getDetail(), e) : e;
+      throw e.getReason() == Reason.NOT_FOUND
+          ? new IllegalArgumentException(e.getRefusal().getDetail(), e)
+          : e;
     }
   }
 
@@ -203,13 +211,12 @@ abstract class PublishCommand implements Callable<Integer> {
         throw new IllegalArgumentException("VERSION must be at least 1, not " + versionNumber);
       }
       checkCalibration(config);
-long approvedNumber = fetchRecordNumber(config, versionNumber);
+      long approvedNumber = fetchRecordNumber(config, versionNumber);
       // One wait for the round in progress, and one until its version is served.
       long endNanos = System.nanoTime() + computeTimeout(config).multipliedBy(2).toNanos();
       while (true) {
         try (GroupClient client = ClientOptions.openClient(config)) {
-          Version latest =
-              client.getTaskVersion(OptionalLong.empty(), options.getTimeout());
+          Version latest = client.getTaskVersion(OptionalLong.empty(), options.getTimeout());
           publishModel(
               config,
               PublishRequest.newBuilder()
@@ -237,7 +244,10 @@ long approvedNumber = fetchRecordNumber(config, versionNumber);
     @Override
     int runRequest(NodeConfig config) throws IOException, InterruptedException {
       return publishModel(
-          config, PublishRequest.newBuilder().setRepublishedVersion(fetchRecordNumber(config, versionNumber)), null);
+          config,
+          PublishRequest.newBuilder()
+              .setRepublishedVersion(fetchRecordNumber(config, versionNumber)),
+          null);
     }
   }
 }

@@ -1,6 +1,5 @@
 package org.nareva.cli.model;
 
-import org.nareva.cli.common.TaskOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -8,7 +7,7 @@ import java.nio.file.Path;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.nareva.cli.common.ClientOptions;
+import org.nareva.cli.common.TaskOptions;
 import org.nareva.config.NodeConfig;
 import org.nareva.documents.Versions;
 import org.nareva.protocol.v1.Version;

@@ -9,7 +9,6 @@ import org.nareva.client.UnavailableException;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
 import org.nareva.config.Roster;
-import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.RegionWaiver;
 import picocli.CommandLine.Command;
@@ -61,10 +60,10 @@ abstract class ControlCommand implements Callable<Integer> {
       return ControlRequest.newBuilder().setSetPaused(true).build();
     }
 
-    
     @Override
     void awaitEffect(NodeConfig operator) throws InterruptedException {
-      options.sendWitnessedControl(operator, createRequest(operator.getRoster()), "no further round opens");
+      options.sendWitnessedControl(
+          operator, createRequest(operator.getRoster()), "no further round opens");
     }
 
     @Override

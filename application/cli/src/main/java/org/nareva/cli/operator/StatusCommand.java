@@ -1,6 +1,5 @@
 package org.nareva.cli.operator;
 
-import org.nareva.cli.task.TaskCommand;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nareva.cli.common.ClientOptions;
 import org.nareva.cli.common.Output;
+import org.nareva.cli.task.TaskCommand;
 import org.nareva.client.status.FederationStatus;
 import org.nareva.client.status.FederationStatus.Failure;
 import org.nareva.client.status.FederationStatus.Group;
@@ -85,8 +85,10 @@ final class StatusCommand implements Callable<Integer> {
     status.expiringCertificates().forEach(each -> out.println("Warning: " + each.warning() + "."));
     for (List<List<String>> table :
         List.of(
-            status.tasks().size() > 1 ? TaskCommand.createTable(status.tasks()) : List.<List<String>>of(),
-createGroupTable(status),
+            status.tasks().size() > 1
+                ? TaskCommand.createTable(status.tasks())
+                : List.<List<String>>of(),
+            createGroupTable(status),
             createNodeTable(status),
             createFailureTable(status),
             createRoundTable(status),

@@ -1,24 +1,24 @@
 package org.nareva.cli.records;
 
-import java.util.ArrayList;
-import org.nareva.config.ConfigException;
-import org.nareva.config.Task;
-import org.nareva.site.records.TaskDirectories;
 import com.sun.security.auth.module.UnixSystem;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.nareva.cli.common.Output;
+import org.nareva.config.ConfigException;
 import org.nareva.config.NodeConfig;
+import org.nareva.config.Task;
 import org.nareva.records.ColumnProfile;
 import org.nareva.records.RecordsInput;
 import org.nareva.records.Snapshot;
 import org.nareva.records.TableImport;
 import org.nareva.site.records.SnapshotStore;
+import org.nareva.site.records.TaskDirectories;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -99,8 +99,12 @@ final class ImportCommand implements Callable<Integer> {
       }
       try {
         boolean sharesSource = selected.getRecords().equals(config.getRecords());
-        var _ = store.importAttended(sharesSource ? input : new RecordsInput.File(store.getSource()), _ -> {});
-        spec.commandLine().getOut().println("Snapshot of task " + task.getId() + ": " + store.getLink());
+        var _ =
+            store.importAttended(
+                sharesSource ? input : new RecordsInput.File(store.getSource()), _ -> {});
+        spec.commandLine()
+            .getOut()
+            .println("Snapshot of task " + task.getId() + ": " + store.getLink());
       } catch (IOException | ConfigException failure) {
         // Its previous snapshot may hold withdrawn patients.
         store.deleteSnapshot();

@@ -1,44 +1,48 @@
 package org.nareva.cli.task;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Spec;
-import picocli.CommandLine.Command;
 
-import org.nareva.privacy.Budget;
-import java.util.concurrent.Callable;
-import org.nareva.cli.common.ClientOptions;
-import org.nareva.config.ConfigException;
-import org.nareva.storage.DurableFiles;
-import org.nareva.records.FeatureMap;
-import java.nio.file.Files;
-import org.nareva.tensors.FloatTensors;
 import java.io.IOException;
-import tools.jackson.databind.json.JsonMapper;
-import org.nareva.cli.model.ModelDownload;
-import org.nareva.model.ModelFile;
-import org.nareva.config.NodeConfig;
-import org.jspecify.annotations.Nullable;
-import org.nareva.config.Optimizer;
-import java.util.OptionalLong;
-import org.nareva.cli.common.Output;
 import java.io.OutputStream;
-import java.nio.file.Path;
 import java.io.PrintWriter;
-import org.nareva.records.RecordSchema;
-import org.nareva.tensors.Safetensors;
-import org.nareva.model.SchemaChange;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.nareva.cli.common.ClientOptions;
+import org.nareva.cli.common.Output;
+import org.nareva.cli.common.TaskOptions;
+import org.nareva.cli.model.ModelDownload;
+import org.nareva.config.ConfigException;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.Optimizer;
 import org.nareva.config.Settings;
 import org.nareva.config.Task;
 import org.nareva.config.TaskFile;
 import org.nareva.config.TaskKind;
-import org.nareva.cli.common.TaskOptions;
-import org.nareva.tensors.TensorFile;
-import org.nareva.protocol.v1.Version;
 import org.nareva.documents.Versions;
-@Command(name = "add", description = "Add a training task. Its rounds start at once, with the sites whose policies join it.")
+import org.nareva.model.ModelFile;
+import org.nareva.model.SchemaChange;
+import org.nareva.privacy.Budget;
+import org.nareva.protocol.v1.Version;
+import org.nareva.records.FeatureMap;
+import org.nareva.records.RecordSchema;
+import org.nareva.storage.DurableFiles;
+import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorFile;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.json.JsonMapper;
+
+@Command(
+    name = "add",
+    description =
+        "Add a training task. Its rounds start at once, with the sites whose policies join it.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class AddTaskCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
@@ -50,10 +54,16 @@ final class AddTaskCommand implements Callable<Integer> {
   @Option(names = "--id", paramLabel = "ID", description = "Replaces the id in FILE.")
   @Nullable String id;
 
-  @Option(names = "--from", paramLabel = "TASK", description = "Start from this task's latest version.")
+  @Option(
+      names = "--from",
+      paramLabel = "TASK",
+      description = "Start from this task's latest version.")
   @Nullable String sourceName;
 
-  @Option(names = "--from-version", paramLabel = "N", description = "With --from: start from this version.")
+  @Option(
+      names = "--from-version",
+      paramLabel = "N",
+      description = "With --from: start from this version.")
   @Nullable Long sourceVersion;
 
   @Override
@@ -67,12 +77,22 @@ final class AddTaskCommand implements Callable<Integer> {
     Path directory = Files.createTempDirectory("nareva-task");
     try {
       if (sourceName != null) {
-        NodeConfig source = TaskOptions.selectTask(operator, Task.parseName(sourceName), options.getTimeout());
-        file = file.withInitialModel(downloadStart(source, file.settings(), directory.resolve("start.safetensors")));
+        NodeConfig source =
+            TaskOptions.selectTask(operator, Task.parseName(sourceName), options.getTimeout());
+        file =
+            file.withInitialModel(
+                downloadStart(source, file.settings(), directory.resolve("start.safetensors")));
       }
       err.println("Waiting for any round in progress to end.");
       err.flush();
-      var _ = TaskAddition.addTask(operator, options, file, TaskKind.TRAINING, JsonMapper.shared().createObjectNode(), err);
+      var _ =
+          TaskAddition.addTask(
+              operator,
+              options,
+              file,
+              TaskKind.TRAINING,
+              JsonMapper.shared().createObjectNode(),
+              err);
     } finally {
       DurableFiles.deleteRecursively(directory);
     }
@@ -81,26 +101,46 @@ final class AddTaskCommand implements Callable<Integer> {
         .getOut()
         .printf(
             "Added task %s: %d rounds, %s of the cap. A hospital joins it with 'nareva task join SITE %s --share %s'.%n",
-            file.id(), budget.plannedRounds(), TaskPlan.formatShare(budget.share()), file.id(), Output.formatNumber(budget.share()));
+            file.id(),
+            budget.plannedRounds(),
+            TaskPlan.formatShare(budget.share()),
+            file.id(),
+            Output.formatNumber(budget.share()));
     return ExitCode.OK;
   }
 
-  /** Saves the model of the task that {@code source} selects as {@code target}, for the settings {@code next}. */
-  private Path downloadStart(NodeConfig source, Settings next, Path target) throws IOException, InterruptedException {
+  /**
+   * Saves the model of the task that {@code source} selects as {@code target}, for the settings
+   * {@code next}.
+   */
+  private Path downloadStart(NodeConfig source, Settings next, Path target)
+      throws IOException, InterruptedException {
     Settings previous = source.getRoster().getSettings();
-    ConfigException.require(next.initialModelSha256() == null, "give --from or model.initial, not both");
     ConfigException.require(
-        next.dimension() == previous.dimension(), "--from needs model.dimension = %d in %s", previous.dimension(), path);
-    OptionalLong number = sourceVersion == null ? OptionalLong.empty() : OptionalLong.of(sourceVersion);
+        next.initialModelSha256() == null, "give --from or model.initial, not both");
+    ConfigException.require(
+        next.dimension() == previous.dimension(),
+        "--from needs model.dimension = %d in %s",
+        previous.dimension(),
+        path);
+    OptionalLong number =
+        sourceVersion == null ? OptionalLong.empty() : OptionalLong.of(sourceVersion);
     Version version = ModelDownload.saveWeights(source, number, target, options.getTimeout());
-    spec.commandLine().getErr().printf("Starting from version %d of task %s.%n", Versions.getTaskVersion(version), sourceName);
+    spec.commandLine()
+        .getErr()
+        .printf(
+            "Starting from version %d of task %s.%n", Versions.getTaskVersion(version), sourceName);
     if (!ModelFile.isBuiltIn(TensorFile.readInfo(target))) {
       ConfigException.require(
-          next.optimizer() != Optimizer.NEWTON, "--from an own model needs model.optimizer and model.server_rate in %s", path);
+          next.optimizer() != Optimizer.NEWTON,
+          "--from an own model needs model.optimizer and model.server_rate in %s",
+          path);
       return target;
     }
     requireConvertible(previous.records(), next);
-    FloatTensors model = SchemaChange.convertModel(Safetensors.readFloats(target), previous.records(), next.records());
+    FloatTensors model =
+        SchemaChange.convertModel(
+            Safetensors.readFloats(target), previous.records(), next.records());
     try (OutputStream output = Files.newOutputStream(target)) {
       Safetensors.writeFloats(output, model);
     }
@@ -110,14 +150,20 @@ final class AddTaskCommand implements Callable<Integer> {
   private static void requireConvertible(@Nullable RecordSchema previous, Settings settings) {
     RecordSchema next = settings.records();
     if (previous == null || next == null) {
-      ConfigException.require(previous == null && next == null, "--from needs a [records] table in both tasks or in neither");
+      ConfigException.require(
+          previous == null && next == null,
+          "--from needs a [records] table in both tasks or in neither");
       return;
     }
-    ConfigException.require(previous.encoding() == next.encoding(), "--from needs records.encoding = %d", previous.encoding());
+    ConfigException.require(
+        previous.encoding() == next.encoding(),
+        "--from needs records.encoding = %d",
+        previous.encoding());
     FeatureMap previousMap = FeatureMap.createRaw(settings.dimension(), previous);
     // Only the Newton optimizer chooses knots for a supplied model.
     ConfigException.require(
-        settings.optimizer() == Optimizer.NEWTON || next.numeric().stream().allMatch(column -> previousMap.getRank(column) >= 0),
+        settings.optimizer() == Optimizer.NEWTON
+            || next.numeric().stream().allMatch(column -> previousMap.getRank(column) >= 0),
         "under the hospital unit, a task with a new numeric column must start without --from");
   }
 }

@@ -1,31 +1,32 @@
 package org.nareva.cli.task;
 
-import org.nareva.client.status.TaskSummary;
-import org.nareva.storage.BlobId;
-import org.nareva.client.Blobs;
 import com.google.protobuf.ByteString;
-import org.nareva.cli.common.ClientOptions;
-import java.nio.file.Files;
-import org.nareva.client.GroupClient;
 import java.io.IOException;
-import tools.jackson.databind.JsonNode;
-import org.nareva.model.ModelDescription;
-import org.nareva.derivation.ModelDescriptions;
-import org.nareva.model.ModelFile;
-import org.nareva.config.NodeConfig;
 import java.io.OutputStream;
-import java.nio.file.Path;
 import java.io.PrintWriter;
-import org.nareva.cli.common.Publications;
-import org.nareva.protocol.v1.PublishRequest;
-import org.nareva.client.RosterWatcher;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
+import org.nareva.cli.common.ClientOptions;
+import org.nareva.cli.common.Publications;
+import org.nareva.client.Blobs;
+import org.nareva.client.GroupClient;
+import org.nareva.client.RosterWatcher;
+import org.nareva.client.status.TaskSummary;
+import org.nareva.config.NodeConfig;
 import org.nareva.config.Task;
 import org.nareva.config.TaskFile;
 import org.nareva.config.TaskKind;
-import org.nareva.tensors.TensorFile;
-import org.nareva.protocol.v1.Version;
+import org.nareva.derivation.ModelDescriptions;
 import org.nareva.documents.Versions;
+import org.nareva.model.ModelDescription;
+import org.nareva.model.ModelFile;
+import org.nareva.protocol.v1.PublishRequest;
+import org.nareva.protocol.v1.Version;
+import org.nareva.storage.BlobId;
+import org.nareva.tensors.TensorFile;
+import tools.jackson.databind.JsonNode;
+
 /** Adds a task of any kind to a running federation. */
 public final class TaskAddition {
   private TaskAddition() {}
@@ -36,22 +37,35 @@ public final class TaskAddition {
    * @param parameters a JSON object for the kind
    */
   public static Version addTask(
-      NodeConfig operator, ClientOptions options, TaskFile file, TaskKind kind, JsonNode parameters, PrintWriter progress)
+      NodeConfig operator,
+      ClientOptions options,
+      TaskFile file,
+      TaskKind kind,
+      JsonNode parameters,
+      PrintWriter progress)
       throws IOException, InterruptedException {
     TaskPlan plan = TaskPlan.fetch(operator, options);
     String name = Task.formatName(file.id());
     if (plan.status().tasks().stream().anyMatch(task -> task.id().equals(name))) {
-      throw new IllegalArgumentException("task " + name + " already exists, and an id is never used twice");
+      throw new IllegalArgumentException(
+          "task " + name + " already exists, and an id is never used twice");
     }
     plan.requireFreeShare(file.settings().budget().share());
     // After a restore, the national tier shows round 0 until it opens the next one.
-    long nextRound = 1 + Math.max(plan.status().getNationalGroup().round(), plan.status().tasks().stream().mapToLong(TaskSummary::roundCount).sum());
+    long nextRound =
+        1
+            + Math.max(
+                plan.status().getNationalGroup().round(),
+                plan.status().tasks().stream().mapToLong(TaskSummary::roundCount).sum());
     Task task = Task.sign(operator, file.id(), kind, file.settings(), parameters, nextRound);
     operator.getRoster().selectTask(task.signed()).requireValidTask();
     byte[] requestId = new byte[Versions.REQUEST_ID_SIZE];
     new SecureRandom().nextBytes(requestId);
     PublishRequest.Builder request =
-        PublishRequest.newBuilder().setRequestId(ByteString.copyFrom(requestId)).setTaskId(file.id()).setTaskDefinition(task.signed());
+        PublishRequest.newBuilder()
+            .setRequestId(ByteString.copyFrom(requestId))
+            .setTaskId(file.id())
+            .setTaskDefinition(task.signed());
     Path canonicalFile = Files.createTempFile("nareva-model", ".safetensors");
     try (var _ = RosterWatcher.start(operator);
         GroupClient client = ClientOptions.openClient(operator)) {
@@ -59,12 +73,19 @@ public final class TaskAddition {
         try (TensorFile model = TensorFile.open(file.initialModel().file());
             OutputStream output = Files.newOutputStream(canonicalFile)) {
           ModelFile.writeCanonical(
-              output, model, ModelDescriptions.create(operator.selectTask(task).getRoster(), ModelDescription.Privacy.PUBLIC));
+              output,
+              model,
+              ModelDescriptions.create(
+                  operator.selectTask(task).getRoster(), ModelDescription.Privacy.PUBLIC));
         }
         request.setFile(Blobs.toRef(BlobId.compute(canonicalFile)));
       }
       return Publications.sendRequest(
-          client, request.build(), request.hasFile() ? canonicalFile : null, Publications.computeTimeout(operator, options.getTimeout()), progress);
+          client,
+          request.build(),
+          request.hasFile() ? canonicalFile : null,
+          Publications.computeTimeout(operator, options.getTimeout()),
+          progress);
     } finally {
       Files.delete(canonicalFile);
     }

@@ -1,19 +1,20 @@
 package org.nareva.cli.task;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Spec;
-import picocli.CommandLine.Command;
 
+import java.io.PrintWriter;
 import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import org.nareva.cli.common.ClientOptions;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.nareva.cli.common.ClientOptions;
 import org.nareva.cli.common.Output;
-import java.io.PrintWriter;
 import org.nareva.client.status.TaskSummary;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
 @Command(
     name = "task",
     description = "Run several studies on this federation, within one cap.",
@@ -32,7 +33,17 @@ public final class TaskCommand {
 
   public static List<List<String>> createTable(List<TaskSummary> tasks) {
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("TASK", "KIND", "STATE", "LABEL", "DIMENSION", "SHARE", "ROUNDS", "LATEST", "APPROVED"));
+    rows.add(
+        List.of(
+            "TASK",
+            "KIND",
+            "STATE",
+            "LABEL",
+            "DIMENSION",
+            "SHARE",
+            "ROUNDS",
+            "LATEST",
+            "APPROVED"));
     for (TaskSummary task : tasks) {
       rows.add(
           List.of(

@@ -1,15 +1,16 @@
 package org.nareva.cli.task;
 
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Objects;
+import org.nareva.cli.common.ClientOptions;
+import org.nareva.client.status.FederationStatus;
+import org.nareva.client.status.TaskSummary;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.Roster;
 import org.nareva.privacy.Accountant;
 import org.nareva.privacy.Budget;
-import org.nareva.cli.common.ClientOptions;
-import java.time.Duration;
-import org.nareva.client.status.FederationStatus;
-import java.util.Locale;
-import org.nareva.config.NodeConfig;
-import java.util.Objects;
-import org.nareva.config.Roster;
-import org.nareva.client.status.TaskSummary;
+
 /**
  * How the roster's cap divides among a federation's tasks. It keeps an operator from adding a task
  * that sites could not pay for. Each site enforces its own cap regardless.
@@ -21,7 +22,8 @@ public record TaskPlan(Roster roster, FederationStatus status) {
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
 
   /** Waits for a national leader that has finished its recovery. */
-  public static TaskPlan fetch(NodeConfig operator, ClientOptions options) throws InterruptedException {
+  public static TaskPlan fetch(NodeConfig operator, ClientOptions options)
+      throws InterruptedException {
     long endNanos = System.nanoTime() + options.getTimeout().toNanos();
     while (true) {
       FederationStatus status = options.fetchStatus(operator);
@@ -38,9 +40,17 @@ public record TaskPlan(Roster roster, FederationStatus status) {
   /** Returns the fraction of the cap that no task has committed and no site has spent. */
   public double computeFreeShare() {
     double committedShare = status.tasks().stream().mapToDouble(TaskSummary::committedShare).sum();
-    double epsilon = status.sites().stream().mapToDouble(site -> Objects.requireNonNullElse(site.epsilonSpent(), 0.0)).max().orElse(0);
+    double epsilon =
+        status.sites().stream()
+            .mapToDouble(site -> Objects.requireNonNullElse(site.epsilonSpent(), 0.0))
+            .max()
+            .orElse(0);
     Budget budget = roster.getSettings().budget();
-    double spentShare = epsilon > 0 ? Accountant.computeRho(epsilon, budget.delta()) / Accountant.convertUnitsToRho(budget.getCap()) : 0;
+    double spentShare =
+        epsilon > 0
+            ? Accountant.computeRho(epsilon, budget.delta())
+                / Accountant.convertUnitsToRho(budget.getCap())
+            : 0;
     return Math.max(0, 1 - Math.max(committedShare, spentShare));
   }
 

@@ -15,7 +15,19 @@ class AuditSummaryTest {
     var restore = new AuditState.Restore(4, 3, List.of(1L, 2L));
     var text = new StringWriter();
 
-    new AuditSummary("verified", "test", 4, "00", 5, 8, 1, 1e-6, List.of(), List.of(restore), site, List.of())
+    new AuditSummary(
+            "verified",
+            "test",
+            4,
+            "00",
+            5,
+            8,
+            1,
+            1e-6,
+            List.of(),
+            List.of(restore),
+            site,
+            List.of())
         .printText(new PrintWriter(text));
 
     assertThat(text.toString())

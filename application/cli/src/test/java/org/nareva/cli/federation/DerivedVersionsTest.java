@@ -185,7 +185,8 @@ class DerivedVersionsTest {
             .build();
     leader.commitCommand(Commands.createRecovery(RecoveryCommand.newBuilder().setFinish(finish)));
 
-    assertNoReplicaSigns(Version.parseFrom(finish.getRestoredVersions(0)), "files of lost version 1");
+    assertNoReplicaSigns(
+        Version.parseFrom(finish.getRestoredVersions(0)), "files of lost version 1");
   }
 
   @Test

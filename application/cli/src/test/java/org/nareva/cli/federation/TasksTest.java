@@ -1,28 +1,29 @@
 package org.nareva.cli.federation;
 
-import org.nareva.privacy.Accountant;
-import org.nareva.documents.Artifact;
-import org.nareva.privacy.Budget;
-import org.nareva.storage.DurableFiles;
-import java.io.FileNotFoundException;
-import java.nio.file.Files;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
-import org.nareva.config.Member;
-import org.nareva.client.ModelReader;
-import java.util.Optional;
-import java.nio.file.Path;
-import org.nareva.client.ReadEndpoints;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.nareva.protocol.v1.Version;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 import static org.nareva.cli.CommandResult.runCommand;
 import static org.nareva.cli.federation.TaskFederation.READMISSION;
 import static org.nareva.cli.federation.TaskFederation.joinTask;
+
+import java.io.FileNotFoundException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.client.ModelReader;
+import org.nareva.client.ReadEndpoints;
+import org.nareva.config.Member;
+import org.nareva.documents.Artifact;
+import org.nareva.privacy.Accountant;
+import org.nareva.privacy.Budget;
+import org.nareva.protocol.v1.Version;
+import org.nareva.storage.DurableFiles;
+import tools.jackson.databind.JsonNode;
 
 class TasksTest {
   private static final String MORTALITY = "label = 'died', patient_id = 'id', numeric = ['age']";
@@ -39,17 +40,20 @@ class TasksTest {
 
       // While the federation is paused, so that the order of the rounds is known.
       assertThat(runCommand("pause", federation.path).status()).isZero();
-      Path monthly = federation.writeTask("monthly", 2, READMISSION + ", numeric = ['age', 'stay']");
+      Path monthly =
+          federation.writeTask("monthly", 2, READMISSION + ", numeric = ['age', 'stay']");
       federation.requireSuccess("task", "add", monthly, "--id=february", "--from=main");
       federation.requireSuccess("task", "add", federation.writeTask("mortality", 4, MORTALITY));
       for (String id : List.of("a", "b")) {
         federation.requireSuccess("task", "add", federation.writeTask(id, 2, READMISSION));
       }
-      assertThat(predictRisks(federation, "--task=february", "--version=0")).isEqualTo(predictRisks(federation));
+      assertThat(predictRisks(federation, "--task=february", "--version=0"))
+          .isEqualTo(predictRisks(federation));
       nodes.resumeTraining();
       for (String groupId : List.of("national", "region-0")) {
         int receiptCount = nodes.receiptCount.get();
-        InProcessFederation.waitUntil(() -> nodes.receiptCount.get() > receiptCount || receiptCount == 12 * 8);
+        InProcessFederation.waitUntil(
+            () -> nodes.receiptCount.get() > receiptCount || receiptCount == 12 * 8);
         restartLeader(nodes, groupId);
       }
       federation.awaitFinish("mortality", 4);
@@ -59,40 +63,65 @@ class TasksTest {
 
       assertThat(federation.listPaidTasks(SITE))
           .containsExactly(
-              "main", "main", "february", "mortality", "a", "b", "february", "mortality", "a", "b", "mortality", "mortality", "march", "march");
+              "main",
+              "main",
+              "february",
+              "mortality",
+              "a",
+              "b",
+              "february",
+              "mortality",
+              "a",
+              "b",
+              "mortality",
+              "mortality",
+              "march",
+              "march");
       List<Double> deathRisks = predictRisks(federation, "--task=mortality");
       assertThat(deathRisks.get(0)).isLessThan(0.15);
       assertThat(deathRisks.get(6)).isGreaterThan(0.4);
       assertThat(predictRisks(federation, "--task=march").getFirst()).isCloseTo(0.3, within(0.12));
 
-      federation.requireSuccess("model", "approve", 3, "--task=mortality", "--accept-miscalibration");
+      federation.requireSuccess(
+          "model", "approve", 3, "--task=mortality", "--accept-miscalibration");
       federation.requireSuccess("model", "republish", 1);
       for (String replicaId : List.of("national-1", "region-0-replica-2")) {
-        assertThat(federation.fetchJson(replicaId, "/v1/tasks/mortality/models/approved").get("version").asInt()).isEqualTo(3);
+        assertThat(
+                federation
+                    .fetchJson(replicaId, "/v1/tasks/mortality/models/approved")
+                    .get("version")
+                    .asInt())
+            .isEqualTo(3);
         JsonNode latest = federation.fetchJson(replicaId, "/v1/models/latest");
         assertThat(latest.get("version").asInt()).isEqualTo(3);
         assertThat(latest.get("republished_version").asInt()).isOne();
         assertThat(federation.fetchJson(replicaId, "/v1/models/3")).isEqualTo(latest);
-        assertThat(federation.fetchJson(replicaId, "/v1/tasks").findValuesAsString("latest_version"))
+        assertThat(
+                federation.fetchJson(replicaId, "/v1/tasks").findValuesAsString("latest_version"))
             .containsExactly("3", "2", "5", "2", "2", "2");
-        assertThatThrownBy(() -> federation.fetchJson(replicaId, "/v1/models/4")).isInstanceOf(FileNotFoundException.class);
-        assertThatThrownBy(() -> federation.fetchJson(replicaId, "/v1/models/approved")).isInstanceOf(FileNotFoundException.class);
+        assertThatThrownBy(() -> federation.fetchJson(replicaId, "/v1/models/4"))
+            .isInstanceOf(FileNotFoundException.class);
+        assertThatThrownBy(() -> federation.fetchJson(replicaId, "/v1/models/approved"))
+            .isInstanceOf(FileNotFoundException.class);
       }
       try (var reader =
           new ModelReader(
-              new ReadEndpoints(List.of(nodes.getHttpUri("region-0-replica-0")), InProcessFederation.TIMEOUT),
+              new ReadEndpoints(
+                  List.of(nodes.getHttpUri("region-0-replica-0")), InProcessFederation.TIMEOUT),
               nodes.directory.loadOperator().getRootPublicKey(),
               "february")) {
         assertThat(reader.getVersion(0).version().getNumber()).isEqualTo(3);
         Version latest = reader.getLatestVersion().version();
         assertThat(latest.getTask().getVersion()).isEqualTo(2);
-        reader.downloadArtifact(latest, Artifact.WEIGHTS, directory.resolve("february.safetensors"));
+        reader.downloadArtifact(
+            latest, Artifact.WEIGHTS, directory.resolve("february.safetensors"));
       }
       assertThat(federation.requireSuccess("task", "list").out())
           .containsPattern("mortality +training +finished +died +2000 +10.00% +4 of 4 +5 +3")
           .contains("40.00% of the cap is free");
       for (String stateName : List.of("audit.json", "new-audit.json")) {
-        assertThat(federation.requireAudit(stateName).out()).contains("Task march: its versions 0 to 2 are records 17-19.");
+        assertThat(federation.requireAudit(stateName).out())
+            .contains("Task march: its versions 0 to 2 are records 17-19.");
       }
     }
   }
@@ -105,35 +134,50 @@ class TasksTest {
         joinTask(nodes.directory.getNodeFile("region-0-site-" + index), "mort*", "--share=0.5");
       }
       joinTask(nodes.directory.getNodeFile("region-0-site-8"), "mortality", "--share=0.06");
-      joinTask(nodes.directory.getNodeFile("region-0-site-9"), "mortality", "--share=0.5", "--columns=died,ward");
+      joinTask(
+          nodes.directory.getNodeFile("region-0-site-9"),
+          "mortality",
+          "--share=0.5",
+          "--columns=died,ward");
       joinTask(nodes.directory.getNodeFile("region-0-site-10"), "other", "--share=0.5");
       Path file = federation.writeTask("mortality", 4, MORTALITY);
       federation.requireSuccess("task", "add", file);
       // No site has this column, so its rounds are refused at no cost.
-      federation.requireSuccess("task", "add", federation.writeTask("mortality2", 1, "label = 'died', numeric = ['weight']"));
+      federation.requireSuccess(
+          "task",
+          "add",
+          federation.writeTask("mortality2", 1, "label = 'died', numeric = ['weight']"));
       assertThat(federation.runAsOperator("task", "add", file).err()).contains("already exists");
-      assertThat(federation.requireSuccess("task", "plan", file + ":7").out()).contains("leaves 0.00%");
-      assertThat(federation.runAsOperator("task", "plan", file + ":8").err()).contains("only 70.00% is free");
+      assertThat(federation.requireSuccess("task", "plan", file + ":7").out())
+          .contains("leaves 0.00%");
+      assertThat(federation.runAsOperator("task", "plan", file + ":8").err())
+          .contains("only 70.00% is free");
       nodes.resumeTraining();
       federation.awaitFinish("mortality", 4);
       federation.awaitFinish("main", 2);
       federation.requireSuccess("task", "close", "mortality2");
 
       assertThat(federation.listPaidTasks(SITE)).filteredOn("mortality"::equals).hasSize(4);
-      assertThat(federation.listPaidTasks("region-0-site-8")).containsExactlyInAnyOrder("main", "main", "mortality", "mortality");
+      assertThat(federation.listPaidTasks("region-0-site-8"))
+          .containsExactlyInAnyOrder("main", "main", "mortality", "mortality");
       for (int index = 9; index < 12; index++) {
-        assertThat(federation.listPaidTasks("region-0-site-" + index)).containsExactly("main", "main");
-        assertThat(nodes.directory.loadNode("region-0-site-" + index).getTasksDirectory()).doesNotExist();
+        assertThat(federation.listPaidTasks("region-0-site-" + index))
+            .containsExactly("main", "main");
+        assertThat(nodes.directory.loadNode("region-0-site-" + index).getTasksDirectory())
+            .doesNotExist();
       }
-      assertThat(federation.runAsOperator("task", "resume", "mortality2").err()).contains("is closed");
+      assertThat(federation.runAsOperator("task", "resume", "mortality2").err())
+          .contains("is closed");
       assertThat(federation.runAsOperator("task", "pause", "absent").status()).isEqualTo(2);
-      assertThat(federation.requireSuccess("task", "list").out()).contains("80.00% of the cap is free");
+      assertThat(federation.requireSuccess("task", "list").out())
+          .contains("80.00% of the cap is free");
       federation.requireAudit("audit.json");
     }
   }
 
   @Test
-  void tasksAndTheCapSurviveTheLossOfTheNationalDiskAndOfALedger(@TempDir Path directory) throws Exception {
+  void tasksAndTheCapSurviveTheLossOfTheNationalDiskAndOfALedger(@TempDir Path directory)
+      throws Exception {
     try (var federation = new TaskFederation(directory, "hospital", List.of(9), 1)) {
       InProcessFederation nodes = federation.nodes;
       joinTask(federation.path, "*", "--share=0.5");
@@ -141,9 +185,13 @@ class TasksTest {
       nodes.stopNode(SITE);
       Path policy = nodes.directory.loadNode(SITE).getPolicyFile();
       Budget budget = nodes.roster.getSettings().budget();
-      double epsilon = Accountant.computeEpsilonForUnits((long) (0.37 * budget.getCap()), budget.delta());
+      double epsilon =
+          Accountant.computeEpsilonForUnits((long) (0.37 * budget.getCap()), budget.delta());
       Files.writeString(
-          policy, Files.readString(policy).replace("epsilon = 100.0", "epsilon = " + epsilon).replace("share = 0.1\n", "share = 0.5\n"));
+          policy,
+          Files.readString(policy)
+              .replace("epsilon = 100.0", "epsilon = " + epsilon)
+              .replace("share = 0.1\n", "share = 0.5\n"));
       nodes.startNode(SITE);
       Path file = federation.writeTask("delta", 2, READMISSION + ", numeric = ['stay']");
       federation.requireSuccess("task", "add", file, "--from=main");
@@ -165,7 +213,8 @@ class TasksTest {
       nodes.startNode(SITE);
       var _ = nodes.getLatestVersion();
       assertThat(federation.fetchJson("national-0", "/v1/tasks")).isEqualTo(tasks);
-      assertThat(federation.requireSuccess("task", "list").out()).containsPattern("later +training +paused");
+      assertThat(federation.requireSuccess("task", "list").out())
+          .containsPattern("later +training +paused");
       federation.requireSuccess("task", "close", "later");
       federation.requireSuccess("task", "add", file, "--id=next", "--from=delta");
       federation.awaitFinish("next", 2);
@@ -179,8 +228,14 @@ class TasksTest {
 
   /** Returns the risks of the first seven records. */
   private static List<Double> predictRisks(TaskFederation federation, Object... arguments) {
-    Object[] allArguments = Stream.concat(Stream.of(federation.csv), Stream.of(arguments)).toArray();
-    return federation.requireSuccess("model", "predict", allArguments).out().lines().skip(1).limit(7)
+    Object[] allArguments =
+        Stream.concat(Stream.of(federation.csv), Stream.of(arguments)).toArray();
+    return federation
+        .requireSuccess("model", "predict", allArguments)
+        .out()
+        .lines()
+        .skip(1)
+        .limit(7)
         .map(line -> Double.parseDouble(line.substring(line.lastIndexOf(',') + 1)))
         .toList();
   }
@@ -188,7 +243,11 @@ class TasksTest {
   private static void restartLeader(InProcessFederation nodes, String groupId) throws Exception {
     String id =
         InProcessFederation.waitUntil(
-                () -> nodes.roster.getReplicas(groupId).stream().map(Member::id).filter(each -> nodes.getAggregator(each).getStatus().getLeader()).findAny(),
+                () ->
+                    nodes.roster.getReplicas(groupId).stream()
+                        .map(Member::id)
+                        .filter(each -> nodes.getAggregator(each).getStatus().getLeader())
+                        .findAny(),
                 Optional::isPresent)
             .orElseThrow();
     nodes.stopNode(id);

@@ -1,6 +1,5 @@
 package org.nareva.aggregator.health;
 
-import org.nareva.aggregator.state.Tasks;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.nareva.aggregator.state.OpeningPolicy;
 import org.nareva.aggregator.state.RoundHistory;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.ServedVersions;
+import org.nareva.aggregator.state.Tasks;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.state.TrainerFailures;
 import org.nareva.aggregator.v1.GroupState;
@@ -91,7 +91,11 @@ public final class StatusHandlers {
       StatusDetails details = DetailsReport.createDetails(replica, role, children);
       ReplicaStatus.Builder status = createStatus().toBuilder().setDetails(details);
       if (replica.tier == Tier.NATIONAL) {
-        status.clearTasks().addAllTasks(Tasks.createStatuses(replica.getState(), replica.getRoster(), /* includesDetails= */ true));
+        status
+            .clearTasks()
+            .addAllTasks(
+                Tasks.createStatuses(
+                    replica.getState(), replica.getRoster(), /* includesDetails= */ true));
       }
       adopted
           .getMonitors()
@@ -120,8 +124,9 @@ public final class StatusHandlers {
         status.setDelayCause("national disks are full or failing");
       }
 
-      status.addAllTasks(Tasks.createStatuses(state, replica.getRoster(), /* includesDetails= */ false));
-status.setUnservedPaidRounds(state.getUnservedPaidRounds());
+      status.addAllTasks(
+          Tasks.createStatuses(state, replica.getRoster(), /* includesDetails= */ false));
+      status.setUnservedPaidRounds(state.getUnservedPaidRounds());
       status.putAllStandbyIds(Assignments.getStandbyIds(round));
       status.setReady(status.getReady() && replica.recovery.hasConfirmedTerm());
       if (status.getLeader()) {

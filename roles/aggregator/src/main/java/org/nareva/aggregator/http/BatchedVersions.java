@@ -1,9 +1,9 @@
 package org.nareva.aggregator.http;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;

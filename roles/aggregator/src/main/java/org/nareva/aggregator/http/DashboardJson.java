@@ -1,9 +1,6 @@
 package org.nareva.aggregator.http;
 
 import com.google.protobuf.ByteString;
-import org.nareva.config.Task;
-import org.nareva.protocol.v1.Version;
-import org.nareva.documents.Versions;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
@@ -19,9 +16,12 @@ import org.nareva.aggregator.v1.Round;
 import org.nareva.client.status.FederationStatus;
 import org.nareva.client.status.SiteStatus;
 import org.nareva.config.Roster;
+import org.nareva.config.Task;
+import org.nareva.documents.Versions;
 import org.nareva.privacy.Accountant;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.v1.SiteHistory;
+import org.nareva.protocol.v1.Version;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
@@ -50,12 +50,20 @@ record DashboardJson(
     ObjectNode json =
         MAPPER.valueToTree(
             Map.of(
-                "problems", status.problems(),
-                "timeline", status.timeline(),
-                "national", status.getNationalGroup().replicas(),
-                "key_holders", status.keyHolders(),
-                "recent_rounds", status.getNationalGroup().recentRounds(),
-                "tasks", status.tasks(), "sites", status.sites()));
+                "problems",
+                status.problems(),
+                "timeline",
+                status.timeline(),
+                "national",
+                status.getNationalGroup().replicas(),
+                "key_holders",
+                status.keyHolders(),
+                "recent_rounds",
+                status.getNationalGroup().recentRounds(),
+                "tasks",
+                status.tasks(),
+                "sites",
+                status.sites()));
     json.put("federation", roster.getFederation())
         .put("current", isCurrent)
         .put("paused", status.paused())
@@ -79,7 +87,8 @@ record DashboardJson(
    * current may be unable to serve it.
    */
   private void addLatestVersion(ObjectNode json) {
-    Instant savedAt = isCurrent && status.tasks().size() <= 1 ? status.timeline().versionSavedAt() : null;
+    Instant savedAt =
+        isCurrent && status.tasks().size() <= 1 ? status.timeline().versionSavedAt() : null;
     json.put("latest_version", isCurrent ? status.latestVersion() : null)
         .put("version_saved_at_millis", savedAt == null ? 0 : savedAt.toEpochMilli());
   }
@@ -188,12 +197,16 @@ record DashboardJson(
     ArrayNode history = json.putArray("history");
     List<EndedRound> rounds = RoundHistory.listEndedRounds(state);
     for (EndedRound round : rounds) {
-      Version version = Rounds.parseVersion(round.getVersion() == 0 ? ByteString.EMPTY : state.getVersions((int) round.getVersion()));
+      Version version =
+          Rounds.parseVersion(
+              round.getVersion() == 0
+                  ? ByteString.EMPTY
+                  : state.getVersions((int) round.getVersion()));
       history
           .addObject()
           .put("round", round.getRound())
           .put("task", round.getVersion() == 0 ? null : Task.formatName(version.getTask().getId()))
-.put("version", Versions.getTaskVersion(version))
+          .put("version", Versions.getTaskVersion(version))
           .put("site_count", round.getSiteCount())
           .put("duration_s", round.getDurationMillis() / 1e3);
     }

@@ -1,8 +1,5 @@
 package org.nareva.aggregator.http;
 
-import org.nareva.config.Task;
-import org.nareva.documents.TaskIndex;
-import org.nareva.aggregator.state.Tasks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -15,14 +12,15 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.serving.FileLease;
 import org.nareva.aggregator.state.Rounds;
-import org.nareva.aggregator.state.ServedVersions;
-import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.state.Tasks;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.config.ConfigException;
 import org.nareva.config.FileStamp;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Settings;
+import org.nareva.config.Task;
 import org.nareva.config.ValidationConfig;
+import org.nareva.documents.TaskIndex;
 import org.nareva.model.ModelFile;
 import org.nareva.model.evaluation.Evaluation;
 import org.nareva.tensors.FloatTensors;
@@ -30,8 +28,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The AUC of the first task's served versions on the validation records, computed on demand by one background
- * thread. The scores are a cache: any replica derives the same ones from the saved weights.
+ * The AUC of the first task's served versions on the validation records, computed on demand by one
+ * background thread. The scores are a cache: any replica derives the same ones from the saved
+ * weights.
  */
 final class ValidationScores implements AutoCloseable {
   /** {@code problem} says why scores are missing, or is empty. */
@@ -77,7 +76,10 @@ final class ValidationScores implements AutoCloseable {
   }
 
   private static List<Integer> listRecordNumbers(GroupState state) {
-    return Tasks.getServedIndex(state).findTask(Task.FIRST_ID).map(TaskIndex.Entry::numbers).orElse(List.of());
+    return Tasks.getServedIndex(state)
+        .findTask(Task.FIRST_ID)
+        .map(TaskIndex.Entry::numbers)
+        .orElse(List.of());
   }
 
   /** Returns {@code latest} and the multiples of a power of two below it, newest first. */
@@ -141,7 +143,9 @@ final class ValidationScores implements AutoCloseable {
       throws IOException {
     FloatTensors model;
     try (FileLease weights =
-        source.leaseFile(Rounds.parseVersion(state.getVersions(listRecordNumbers(state).get(number))).getWeights())) {
+        source.leaseFile(
+            Rounds.parseVersion(state.getVersions(listRecordNumbers(state).get(number)))
+                .getWeights())) {
       model = ModelFile.readFinite(weights.path());
     }
     if (!ModelFile.isBuiltIn(model)) {

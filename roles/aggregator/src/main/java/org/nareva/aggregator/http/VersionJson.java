@@ -1,17 +1,17 @@
 package org.nareva.aggregator.http;
 
-import org.nareva.config.Roster;
-import org.nareva.config.Settings;
-import org.nareva.config.Task;
-import org.nareva.documents.TaskIndex;
-import org.nareva.documents.Versions;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.EnumSet;
 import org.jspecify.annotations.Nullable;
+import org.nareva.config.Roster;
+import org.nareva.config.Settings;
+import org.nareva.config.Task;
 import org.nareva.documents.Artifact;
 import org.nareva.documents.SiteHeader;
+import org.nareva.documents.TaskIndex;
+import org.nareva.documents.Versions;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Manifest;
@@ -83,7 +83,10 @@ final class VersionJson {
         }
         index
             .findApproval(task.id())
-            .ifPresent(approval -> json.writeNumberProperty("approved_version", Versions.getApprovedTaskVersion(approval)));
+            .ifPresent(
+                approval ->
+                    json.writeNumberProperty(
+                        "approved_version", Versions.getApprovedTaskVersion(approval)));
         json.writeEndObject();
       }
       json.writeEndArray();
@@ -129,13 +132,15 @@ final class VersionJson {
   private static void writeOrigin(JsonGenerator json, Version version) {
     json.writeName("origin");
     switch (version.getOrigin()) {
-      case ORIGIN_UNSPECIFIED -> json.writeString(Versions.getTaskVersion(version) == 0 ? "initial" : "round");
+      case ORIGIN_UNSPECIFIED ->
+          json.writeString(Versions.getTaskVersion(version) == 0 ? "initial" : "round");
       case SUPPLIED ->
           json.writeString("supplied").writeStringProperty("operator", version.getOperatorId());
       case REPUBLISHED ->
           json.writeString("republished")
               .writeStringProperty("operator", version.getOperatorId())
-              .writeNumberProperty("republished_version", Versions.getRepublishedTaskVersion(version));
+              .writeNumberProperty(
+                  "republished_version", Versions.getRepublishedTaskVersion(version));
       case RESTORED -> {
         json.writeString("restored")
             .writeNumberProperty("republished_version", Versions.getRepublishedTaskVersion(version))

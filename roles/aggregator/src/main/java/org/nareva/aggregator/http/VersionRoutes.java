@@ -1,8 +1,5 @@
 package org.nareva.aggregator.http;
 
-import org.nareva.protocol.v1.SignedVersion;
-import org.nareva.config.Task;
-import org.nareva.documents.TaskIndex;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -23,7 +20,9 @@ import org.nareva.aggregator.serving.FileSource;
 import org.nareva.config.CertifiedRoster;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Roster;
+import org.nareva.config.Task;
 import org.nareva.documents.Artifact;
+import org.nareva.documents.TaskIndex;
 import org.nareva.documents.Versions;
 import org.nareva.model.evaluation.PrivateEvaluation;
 import org.nareva.protocol.Hashes;
@@ -32,12 +31,14 @@ import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainRequest;
 import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.Version;
 
 /** The paths under {@code /v1}. A cache must revalidate a numbered version, and store no other. */
 final class VersionRoutes implements AutoCloseable {
   private static final Pattern PATH =
-      Pattern.compile("/v1/(?:(?<records>records)|(?:tasks/(?<task>[^/]+)/)?models)/(?<version>[^/]+)(?:/(?<file>[^/]+))?/?");
+      Pattern.compile(
+          "/v1/(?:(?<records>records)|(?:tasks/(?<task>[^/]+)/)?models)/(?<version>[^/]+)(?:/(?<file>[^/]+))?/?");
 
   /** After an upgrade, versions are served seconds before each replica has the certificate. */
   private static final Duration CERTIFICATE_TIMEOUT = Duration.ofSeconds(12);
@@ -72,12 +73,14 @@ final class VersionRoutes implements AutoCloseable {
           Hashes.toHex(Hashes.compute(certificate)), Reply.BINARY, false, () -> certificate);
     }
     if (path.equals("/v1/tasks")) {
-      TaskIndex index = new TaskVersions(versions).readIndex(versions.getVersion(OptionalLong.empty()));
+      TaskIndex index =
+          new TaskVersions(versions).readIndex(versions.getVersion(OptionalLong.empty()));
       return Reply.ofBytes(Reply.JSON, VersionJson.describeTasks(index, config.getRoster()));
     }
     Matcher matcher = PATH.matcher(path);
     if (!matcher.matches()) {
-      throw new RefusedException(Reason.NOT_FOUND, "the path must be /v1[/tasks/TASK]/models/VERSION[/FILE]");
+      throw new RefusedException(
+          Reason.NOT_FOUND, "the path must be /v1[/tasks/TASK]/models/VERSION[/FILE]");
     }
     Optional<String> taskId = findTaskId(matcher);
     OptionalLong number = resolveVersion(taskId, matcher.group("version"));
@@ -87,7 +90,8 @@ final class VersionRoutes implements AutoCloseable {
     if (name.equals("signed_record")) {
       return Reply.ofBytes(Reply.BINARY, getVersion(taskId, number).toByteString());
     }
-    Optional<ByteString> local = isNumbered ? findRecord(taskId, number.getAsLong()) : Optional.empty();
+    Optional<ByteString> local =
+        isNumbered ? findRecord(taskId, number.getAsLong()) : Optional.empty();
     ByteString record = local.isPresent() ? local.get() : getVersion(taskId, number).getRecord();
     if (isNumbered) {
       // The URL names no federation, and another may later have this address.
@@ -119,11 +123,16 @@ final class VersionRoutes implements AutoCloseable {
   /** Returns nothing for a path that numbers the records of all tasks. */
   private static Optional<String> findTaskId(Matcher path) {
     String name = Objects.requireNonNullElse(path.group("task"), Task.FIRST_NAME);
-    return path.group("records") != null ? Optional.empty() : Optional.of(name.equals(Task.FIRST_NAME) ? Task.FIRST_ID : name);
+    return path.group("records") != null
+        ? Optional.empty()
+        : Optional.of(name.equals(Task.FIRST_NAME) ? Task.FIRST_ID : name);
   }
 
-  private SignedVersion getVersion(Optional<String> taskId, OptionalLong number) throws InterruptedException {
-    return taskId.isPresent() ? new TaskVersions(versions).getVersion(taskId.get(), number) : versions.getVersion(number);
+  private SignedVersion getVersion(Optional<String> taskId, OptionalLong number)
+      throws InterruptedException {
+    return taskId.isPresent()
+        ? new TaskVersions(versions).getVersion(taskId.get(), number)
+        : versions.getVersion(number);
   }
 
   private Optional<ByteString> findRecord(Optional<String> taskId, long number) {
@@ -132,17 +141,24 @@ final class VersionRoutes implements AutoCloseable {
     }
     return versions
         .findRecord(new TaskVersions(versions).findNumber(taskId.get(), number).orElse(number))
-        .filter(record -> Versions.isTaskVersion(Versions.parse(record), taskId.get(), OptionalLong.of(number)));
+        .filter(
+            record ->
+                Versions.isTaskVersion(
+                    Versions.parse(record), taskId.get(), OptionalLong.of(number)));
   }
 
-  private OptionalLong resolveVersion(Optional<String> taskId, String name) throws InterruptedException {
+  private OptionalLong resolveVersion(Optional<String> taskId, String name)
+      throws InterruptedException {
     OptionalLong approval = OptionalLong.of(Versions.LATEST_APPROVAL);
     return switch (name) {
       case "latest" -> OptionalLong.empty();
       case "approval" -> approval;
       case "approved" -> {
         Version version = Versions.parse(getVersion(taskId, approval).getRecord());
-        yield OptionalLong.of(taskId.isPresent() ? Versions.getApprovedTaskVersion(version) : version.getApprovedVersion());
+        yield OptionalLong.of(
+            taskId.isPresent()
+                ? Versions.getApprovedTaskVersion(version)
+                : version.getApprovedVersion());
       }
       default -> OptionalLong.of(parseNumber(name));
     };
@@ -227,7 +243,11 @@ final class VersionRoutes implements AutoCloseable {
             () ->
                 new RefusedException(
                     Reason.NOT_FOUND,
-                    "version " + Versions.getTaskVersion(version) + " has no file \"" + name + "\""));
+                    "version "
+                        + Versions.getTaskVersion(version)
+                        + " has no file \""
+                        + name
+                        + "\""));
   }
 
   /** Returns the active roster, which has no certificate yet if the timeout passes. */

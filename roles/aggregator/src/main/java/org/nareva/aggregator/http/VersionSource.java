@@ -1,7 +1,7 @@
 package org.nareva.aggregator.http;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.nareva.protocol.v1.ChainRequest;

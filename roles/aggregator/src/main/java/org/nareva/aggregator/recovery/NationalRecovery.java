@@ -99,7 +99,11 @@ public final class NationalRecovery {
             .build();
     replica.commit(
         Commands.createRecovery(RecoveryCommand.newBuilder().setFinish(finish)),
-        finish.getRestoredVersionsList().stream().flatMap(record -> RecordChains.getFiles(record).stream()).map(Blobs::toId).distinct().toList());
+        finish.getRestoredVersionsList().stream()
+            .flatMap(record -> RecordChains.getFiles(record).stream())
+            .map(Blobs::toId)
+            .distinct()
+            .toList());
     if (checksFiles) {
       repeatFileCheck(files::checkRound);
     }
@@ -111,7 +115,9 @@ public final class NationalRecovery {
               + " which {} have lost their files; the next round is {}",
           before.getVersionsCount(),
           replica.getState().getVersionsCount(),
-          finish.getRestoredVersionsList().stream().mapToInt(record -> Rounds.parseVersion(record).getLostVersionsCount()).sum(),
+          finish.getRestoredVersionsList().stream()
+              .mapToInt(record -> Rounds.parseVersion(record).getLostVersionsCount())
+              .sum(),
           Math.max(finish.getUsedRound(), before.getRound().getNumber()) + 1);
     }
     return epoch;

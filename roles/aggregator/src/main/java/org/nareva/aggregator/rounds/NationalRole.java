@@ -1,6 +1,5 @@
 package org.nareva.aggregator.rounds;
 
-import org.nareva.aggregator.state.TaskOpenings;
 import io.grpc.BindableService;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -48,6 +47,7 @@ import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.ServedVersions;
 import org.nareva.aggregator.state.StoragePolicy;
+import org.nareva.aggregator.state.TaskOpenings;
 import org.nareva.aggregator.unmasking.KeyHolders;
 import org.nareva.aggregator.unmasking.KeyUsageReporter;
 import org.nareva.aggregator.unmasking.ShareRelay;
@@ -374,7 +374,9 @@ public final class NationalRole implements TierRole {
             keys.reachesRegion(),
             Assignments.dropStaleReports(round, liveness),
             getOpenedAtNanos(timed),
-            replica.recoveryGrace.adjustPhaseStart(inPhaseSinceNanos), clock, taskOpenings);
+            replica.recoveryGrace.adjustPhaseStart(inPhaseSinceNanos),
+            clock,
+            taskOpenings);
     if (!StoragePolicy.isBeforeSpec(round)) {
       nextTally =
           new NationalTally(
@@ -458,7 +460,7 @@ public final class NationalRole implements TierRole {
     tally = null;
     deliveryOutage = new DeliveryOutage();
     availabilities.clear();
-taskOpenings = new TaskOpenings();
+    taskOpenings = new TaskOpenings();
   }
 
   @Override

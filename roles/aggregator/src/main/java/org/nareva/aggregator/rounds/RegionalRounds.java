@@ -1,9 +1,5 @@
 package org.nareva.aggregator.rounds;
 
-import org.nareva.aggregator.v1.Open;
-import java.util.OptionalLong;
-import org.nareva.protocol.v1.SignedVersion;
-import org.nareva.documents.Versions;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -12,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -35,6 +32,7 @@ import org.nareva.aggregator.unmasking.ShareForwarder;
 import org.nareva.aggregator.unmasking.SummarySender;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Open;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.WastedRounds;
 import org.nareva.client.Blobs;
@@ -47,6 +45,7 @@ import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.SiteHeader;
+import org.nareva.documents.Versions;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.BlobRef;
@@ -57,6 +56,7 @@ import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBundle;
+import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.SpendRecord;
 import org.nareva.replication.PayloadWriter;
 import org.nareva.storage.BlobId;
@@ -403,7 +403,8 @@ public class RegionalRounds implements RoundRole {
   private Command addTaskBase(Command command) throws InterruptedException {
     Open open = command.getOpen();
     long number = open.getTask().getBaseNumber();
-    if (!open.hasTask() || Versions.parse(open.getBaseVersion().getRecord()).getNumber() == number) {
+    if (!open.hasTask()
+        || Versions.parse(open.getBaseVersion().getRecord()).getNumber() == number) {
       return command;
     }
     SignedVersion base = national.getSignedVersion(OptionalLong.of(number), BASE_TIMEOUT);

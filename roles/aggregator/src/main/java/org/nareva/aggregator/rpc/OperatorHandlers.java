@@ -56,7 +56,8 @@ public final class OperatorHandlers {
       replica.commit(Commands.forRound(0).setControl(request).build());
     }
     return ControlReply.newBuilder()
-        .setIsUnwitnessed((request.getSetPaused() || request.hasChangeTask()) && !awaitStoredControls())
+        .setIsUnwitnessed(
+            (request.getSetPaused() || request.hasChangeTask()) && !awaitStoredControls())
         .build();
   }
 

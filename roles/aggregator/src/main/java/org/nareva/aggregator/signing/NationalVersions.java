@@ -1,8 +1,8 @@
 package org.nareva.aggregator.signing;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.nareva.aggregator.checkpoint.CheckpointClient;

@@ -1,7 +1,5 @@
 package org.nareva.aggregator.signing;
 
-import org.nareva.documents.TaskDefinitions;
-import org.nareva.documents.TaskIndex;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +16,8 @@ import org.nareva.config.Roster;
 import org.nareva.derivation.VersionModels;
 import org.nareva.documents.ManifestApprovals;
 import org.nareva.documents.OperatorApprovals;
+import org.nareva.documents.TaskDefinitions;
+import org.nareva.documents.TaskIndex;
 import org.nareva.documents.Versions;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Approvals;
@@ -67,7 +67,8 @@ public final class RecordValidator {
         "its format_version is unknown");
     require(OperatorApprovals.hasValidApprovedVersion(version), "its approved_version is invalid");
     List<ByteString> earlier = state.getVersionsList().subList(0, (int) version.getNumber());
-    if (version.getOrigin() == Version.Origin.ORIGIN_UNSPECIFIED && Versions.getParentNumber(version) >= 0) {
+    if (version.getOrigin() == Version.Origin.ORIGIN_UNSPECIFIED
+        && Versions.getParentNumber(version) >= 0) {
       validateRound(version, earlier, readRoster(state, version));
     } else if (!isFormat1) {
       // Format 1 has no operator's signature. The state machine accepts no further such record.
@@ -103,9 +104,11 @@ public final class RecordValidator {
     long previousRound = findHighestRound(earlier);
     TaskIndex.Entry task = TaskIndex.of(earlier).getTask(version.getTask().getId());
     require(
-        spec.getTask().equals(task.definition()) && (!spec.hasTask() || spec.getTaskRound() == task.trainedCount() + 1),
+        spec.getTask().equals(task.definition())
+            && (!spec.hasTask() || spec.getTaskRound() == task.trainedCount() + 1),
         "its manifest is of another task or task_round");
-    BlobRef baseModel = Versions.getTrainingModel(Rounds.parseVersion(earlier.get(task.getLatestNumber())));
+    BlobRef baseModel =
+        Versions.getTrainingModel(Rounds.parseVersion(earlier.get(task.getLatestNumber())));
     require(
         spec.getRound() > previousRound && spec.getModelHash().equals(baseModel.getHash()),
         "its manifest is not of a round that trained from the previous version");
@@ -130,15 +133,28 @@ public final class RecordValidator {
         version.getRound() == 0 && version.getSiteCount() == 0 && !version.hasManifest(),
         "it states a round, but no round produced it");
     switch (version.getOrigin()) {
-      case ORIGIN_UNSPECIFIED -> validateStartingModel(version, version.hasTask() ? TaskDefinitions.verifyAddition(version.getTask(), roster) : roster);
+      case ORIGIN_UNSPECIFIED ->
+          validateStartingModel(
+              version,
+              version.hasTask()
+                  ? TaskDefinitions.verifyAddition(version.getTask(), roster)
+                  : roster);
       case SUPPLIED -> {
         OperatorApprovals.verify(version, roster);
-        validateStartingModel(version, roster.selectTask(TaskIndex.of(earlier).getTask(version.getTask().getId()).definition())); } case REPUBLISHED -> {
+        validateStartingModel(
+            version,
+            roster.selectTask(
+                TaskIndex.of(earlier).getTask(version.getTask().getId()).definition()));
+      }
+      case REPUBLISHED -> {
         OperatorApprovals.verify(version, roster);
         validateCopy(version, earlier);
       }
       case RESTORED -> {
-        require(Versions.skipsOnlyLostVersions(version, TaskIndex.of(earlier).getTask(version.getTask().getId()).numbers()), "it discards a version that is not lost");
+        require(
+            Versions.skipsOnlyLostVersions(
+                version, TaskIndex.of(earlier).getTask(version.getTask().getId()).numbers()),
+            "it discards a version that is not lost");
         validateCopy(version, earlier);
       }
       case UNRECOGNIZED -> require(false, "its origin is unknown");
@@ -148,7 +164,8 @@ public final class RecordValidator {
   private void validateStartingModel(Version version, Roster roster) throws IOException {
     Path weights = files.getFile(version.getWeights());
     boolean matchesModel =
-        Versions.getTaskVersion(version) == 0 ? VersionModels.matchesInitialModel(version, roster, weights)
+        Versions.getTaskVersion(version) == 0
+            ? VersionModels.matchesInitialModel(version, roster, weights)
             : VersionModels.matchesSuppliedModel(version, roster, weights);
     require(
         matchesModel

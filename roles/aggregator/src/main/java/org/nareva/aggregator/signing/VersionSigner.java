@@ -1,12 +1,11 @@
 package org.nareva.aggregator.signing;
 
 import com.google.common.collect.Iterables;
-import java.util.List;
-import org.nareva.aggregator.state.Tasks;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
@@ -15,6 +14,7 @@ import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
 import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.StoredFiles;
+import org.nareva.aggregator.state.Tasks;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.versions.VersionDeriver;
 import org.nareva.client.Blobs;
@@ -117,7 +117,8 @@ public final class VersionSigner {
       return;
     }
     List<Integer> taskNumbers = Tasks.getIndex(state).getTask(version.getTask().getId()).numbers();
-    int firstSkipped = Iterables.getFirst(Versions.listSkippedNumbers(version, taskNumbers), Integer.MAX_VALUE);
+    int firstSkipped =
+        Iterables.getFirst(Versions.listSkippedNumbers(version, taskNumbers), Integer.MAX_VALUE);
     if (firstSkipped < version.getNumber()
         && StoredFiles.listVersionFiles(state, firstSkipped).stream()
             .map(Blobs::toId)

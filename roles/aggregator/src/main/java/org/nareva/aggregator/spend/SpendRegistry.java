@@ -1,7 +1,5 @@
 package org.nareva.aggregator.spend;
 
-import org.nareva.aggregator.state.Tasks;
-import org.nareva.protocol.v1.UnrecordedRounds;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +13,7 @@ import org.nareva.aggregator.group.RosterUpdates;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.SpendRecords;
+import org.nareva.aggregator.state.Tasks;
 import org.nareva.aggregator.v1.CommittedRoster;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
@@ -29,6 +28,7 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SpendRecord;
 import org.nareva.protocol.v1.SpendRequest;
+import org.nareva.protocol.v1.UnrecordedRounds;
 
 /** The national leader's handlers for recording and reading the sites' spends. */
 public final class SpendRegistry {
@@ -89,7 +89,9 @@ public final class SpendRegistry {
     // A task's first record is certified before its first round, so no restore loses a task.
     for (UnrecordedRounds.Builder rounds : record.getUnrecordedBuilderList()) {
       rounds.setMaxCost(
-          Math.max(rounds.getMaxCost(), Tasks.getHighestAllowance(state, replica.getRoster(), rounds.getLastRound())));
+          Math.max(
+              rounds.getMaxCost(),
+              Tasks.getHighestAllowance(state, replica.getRoster(), rounds.getLastRound())));
     }
     record.setMaxTaskCost(Tasks.getHighestAllowance(state, replica.getRoster(), Long.MAX_VALUE));
     if (record.getHeadersCount() == 0 && record.getUnrecordedCount() > 0) {

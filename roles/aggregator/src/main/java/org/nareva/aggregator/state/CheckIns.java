@@ -1,11 +1,11 @@
 package org.nareva.aggregator.state;
 
-import org.nareva.aggregator.v1.Round;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
+import org.nareva.aggregator.v1.Round;
 import org.nareva.config.Roster;
 import org.nareva.config.Settings;
 import org.nareva.privacy.Calibration;
@@ -28,7 +28,10 @@ final class CheckIns {
     return (int) Math.max(0, checkIn.getSiteCount() - decliningCount);
   }
 
-  /** Returns {@code children} without the check-ins that they made for another task than that of {@code round}. */
+  /**
+   * Returns {@code children} without the check-ins that they made for another task than that of
+   * {@code round}.
+   */
   static Liveness dropOtherTasks(Liveness children, Round round) {
     if (!round.hasTask()) {
       return children;
@@ -36,7 +39,8 @@ final class CheckIns {
     Map<String, ChildReport> reports = new HashMap<>(children.reports());
     reports.replaceAll(
         (_, report) ->
-            report.getCheckIn().getSiteCount() > 0 && !report.getCheckIn().getTaskId().equals(round.getTask().getId())
+            report.getCheckIn().getSiteCount() > 0
+                    && !report.getCheckIn().getTaskId().equals(round.getTask().getId())
                 ? report.toBuilder().clearCheckIn().build()
                 : report);
     return new Liveness(reports, children.silentIds(), children.absentIds());

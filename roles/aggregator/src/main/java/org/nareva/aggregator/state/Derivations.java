@@ -28,7 +28,8 @@ public final class Derivations {
     if (version.hasTask()) {
       position.setTask(version.getTask());
     }
-    return position.setFormatVersion(version.getFormatVersion())
+    return position
+        .setFormatVersion(version.getFormatVersion())
         .setFederation(version.getFederation())
         .setNumber(version.getNumber())
         .setRound(version.getRound())

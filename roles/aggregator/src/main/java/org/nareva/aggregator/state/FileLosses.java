@@ -1,8 +1,8 @@
 package org.nareva.aggregator.state;
 
-import org.nareva.documents.TaskIndex;
 import java.util.function.Predicate;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.documents.TaskIndex;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.FileLoss;
 
@@ -30,7 +30,8 @@ public final class FileLosses {
     TaskIndex index = Tasks.getServedIndex(state);
     index.listTasks().stream()
         .flatMap(task -> index.findApproval(task.id()).stream())
-        .map(approval -> Rounds.parseVersion(state.getVersions((int) approval.getApprovedVersion())))
+        .map(
+            approval -> Rounds.parseVersion(state.getVersions((int) approval.getApprovedVersion())))
         .filter(approved -> !isPublished.test(approved.getWeights()))
         .findFirst()
         .ifPresent(approved -> loss.setApprovedVersion(approved.getNumber()));

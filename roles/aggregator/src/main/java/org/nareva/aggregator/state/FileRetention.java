@@ -1,7 +1,5 @@
 package org.nareva.aggregator.state;
 
-import org.nareva.documents.TaskIndex;
-import org.nareva.documents.Versions;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,6 +8,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.nareva.aggregator.v1.CopyState;
+import org.nareva.documents.TaskIndex;
+import org.nareva.documents.Versions;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Version;
 
@@ -58,7 +58,10 @@ public final class FileRetention {
         index.listTasks().stream()
             .flatMap(task -> index.findApproval(task.id()).stream())
             .map(approval -> Rounds.parseVersion(records.get((int) approval.getApprovedVersion())))
-            .flatMap(version -> Derivations.getOutputFiles(version.toBuilder().clearAggregate().build()).stream())
+            .flatMap(
+                version ->
+                    Derivations.getOutputFiles(version.toBuilder().clearAggregate().build())
+                        .stream())
             .toList();
     List<List<BlobRef>> requiredFiles = new ArrayList<>(List.of(approvedFiles));
     List<BlobRef> newestModelFiles = List.of();

@@ -255,7 +255,9 @@ public final class GroupTransitions {
       GroupState state, long number, ByteString bytes, KeySum keySum) {
     Rounds.requireSealed(state.getRound(), number);
     Version version = Rounds.parseVersion(bytes);
-    if (version.getRound() != number || !version.getTask().getId().equals(state.getRound().getTask().getId()) || !Rounds.extendsChain(state, version)) {
+    if (version.getRound() != number
+        || !version.getTask().getId().equals(state.getRound().getTask().getId())
+        || !Rounds.extendsChain(state, version)) {
       throw new RefusedException(
           Reason.MALFORMED, "version " + version.getNumber() + " does not extend the hash chain");
     }

@@ -1,7 +1,6 @@
 package org.nareva.aggregator.state;
 
 import com.google.common.collect.Lists;
-import org.nareva.documents.TaskIndex;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -17,6 +16,7 @@ import org.nareva.config.Member;
 import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.documents.RoundSpec;
+import org.nareva.documents.TaskIndex;
 import org.nareva.documents.Versions;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.CheckIn;
@@ -48,11 +48,29 @@ public final class NationalPolicy {
       boolean reachesRegion,
       Liveness liveness,
       long openedAtNanos,
-      long inPhaseSinceNanos, PolicyClock clock, TaskOpenings taskOpenings) {
+      long inPhaseSinceNanos,
+      PolicyClock clock,
+      TaskOpenings taskOpenings) {
     /** For a leader that has seen no earlier opening. */
-    public Inputs(Roster roster, PaidRounds.@Nullable KeyReport keyReport, boolean reachesRegion, Liveness liveness, long openedAtNanos, long inPhaseSinceNanos, PolicyClock clock) {
-      this(roster, keyReport, reachesRegion, liveness, openedAtNanos, inPhaseSinceNanos, clock, new TaskOpenings());
+    public Inputs(
+        Roster roster,
+        PaidRounds.@Nullable KeyReport keyReport,
+        boolean reachesRegion,
+        Liveness liveness,
+        long openedAtNanos,
+        long inPhaseSinceNanos,
+        PolicyClock clock) {
+      this(
+          roster,
+          keyReport,
+          reachesRegion,
+          liveness,
+          openedAtNanos,
+          inPhaseSinceNanos,
+          clock,
+          new TaskOpenings());
     }
+
     boolean isOpenFor(Duration duration) {
       return clock.hasElapsed(openedAtNanos, duration);
     }
@@ -73,7 +91,14 @@ public final class NationalPolicy {
 
     private Inputs replaceLiveness(Liveness regions) {
       return new Inputs(
-          roster, keyReport, reachesRegion, regions, openedAtNanos, inPhaseSinceNanos, clock, taskOpenings);
+          roster,
+          keyReport,
+          reachesRegion,
+          regions,
+          openedAtNanos,
+          inPhaseSinceNanos,
+          clock,
+          taskOpenings);
     }
 
     Schedule getSchedule() {
@@ -94,7 +119,7 @@ public final class NationalPolicy {
       case PHASE_OPEN -> {
         actions.add(new Action.CollectKeys(round.getNumber()));
         Inputs current = inputs.replaceLiveness(CheckIns.dropOtherTasks(inputs.liveness(), round));
-command = decideOpenRound(state, current.keepReliableCheckIns(state));
+        command = decideOpenRound(state, current.keepReliableCheckIns(state));
       }
       case PHASE_COLLECTING, PHASE_DEADLINE_PASSED -> {
         actions.add(new Action.ConfirmKeys(round.getNumber()));
@@ -109,10 +134,18 @@ command = decideOpenRound(state, current.keepReliableCheckIns(state));
       }
       default -> {
         command = Optional.empty();
-        Optional<String> taskId = OpeningPolicy.findDueTask(state, inputs.roster(), inputs.openedAtNanos(), inputs.taskOpenings(), inputs.clock());
-if (taskId.isPresent()) {
+        Optional<String> taskId =
+            OpeningPolicy.findDueTask(
+                state,
+                inputs.roster(),
+                inputs.openedAtNanos(),
+                inputs.taskOpenings(),
+                inputs.clock());
+        if (taskId.isPresent()) {
           actions.add(new Action.CollectKeys(getKeyRound(state)));
-          command = Optional.ofNullable(inputs.keyReport()).map(_ -> createOpening(state, taskId.get(), inputs));
+          command =
+              Optional.ofNullable(inputs.keyReport())
+                  .map(_ -> createOpening(state, taskId.get(), inputs));
         }
       }
     }
@@ -143,8 +176,13 @@ if (taskId.isPresent()) {
     Tasks.createRoundTask(state, taskId)
         .ifPresent(
             task ->
-                builder.getOpenBuilder().setTask(task).getTaskBuilder().addAllOpenTaskIds(
-                    Lists.transform(Tasks.listOpenTasks(state, inputs.roster()), TaskIndex.Entry::id)));
+                builder
+                    .getOpenBuilder()
+                    .setTask(task)
+                    .getTaskBuilder()
+                    .addAllOpenTaskIds(
+                        Lists.transform(
+                            Tasks.listOpenTasks(state, inputs.roster()), TaskIndex.Entry::id)));
     FaultSearchPolicy.completeOpening(
         builder.getOpenBuilder(),
         state,
@@ -158,7 +196,7 @@ if (taskId.isPresent()) {
     boolean hasSameTerms =
         (previous.getNumber() == 0 || previous.getRosterVersion() == round.getRosterVersion())
             && previous.getTask().getId().equals(taskId)
-&& previous.getBarredSitesList().equals(round.getBarredSitesList())
+            && previous.getBarredSitesList().equals(round.getBarredSitesList())
             && previous.getSuspendedSitesMap().equals(round.getSuspendedSitesMap());
     Inputs current = inputs.keepReliableCheckIns(state);
     return hasSameTerms && hasAllCheckIns(round, previous.getNumber(), current)
@@ -228,7 +266,8 @@ if (taskId.isPresent()) {
     }
     // Sites import their records during a task's first round.
     boolean isTaskNew = round.getTask().getTaskRound() == 1;
-    Duration window = schedule.checkInWindow() == null && number > 1 && !isTaskNew
+    Duration window =
+        schedule.checkInWindow() == null && number > 1 && !isTaskNew
             ? CHECK_IN_WINDOW
             : schedule.getMaxCheckInWindow();
     return isComplete || inputs.isOpenFor(window)
@@ -256,7 +295,9 @@ if (taskId.isPresent()) {
     ByteString spec =
         RoundSpec.create(
             inputs.roster(),
-            round.getNumber(), round.getTask(), Tasks.getIndex(state).getLatestVersion(round.getTask().getId()),
+            round.getNumber(),
+            round.getTask(),
+            Tasks.getIndex(state).getLatestVersion(round.getTask().getId()),
             keepsCount ? previous.getCheckedIn() : checkedIn,
             keyReport.keys());
     return Optional.of(

@@ -1,19 +1,19 @@
 package org.nareva.aggregator.state;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import com.google.common.collect.Iterables;
-import org.nareva.aggregator.v1.Round;
-import org.nareva.config.Task;
-import org.nareva.documents.TaskIndex;
-import org.nareva.protocol.v1.TaskState;
-import com.google.common.collect.Comparators;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
 import org.nareva.config.Roster;
+import org.nareva.config.Task;
+import org.nareva.documents.TaskIndex;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.TaskState;
 
 /** Decides whether and when the national tier opens its next round. */
 public final class OpeningPolicy {
@@ -31,7 +31,8 @@ public final class OpeningPolicy {
     if (Rounds.isInProgress(state.getRound()) || state.getVersionsCount() == 0) {
       return Optional.empty();
     }
-    if (index.listTasks().stream().anyMatch(task -> Tasks.getState(state, roster, task) == TaskState.TASK_RUNNING)) {
+    if (index.listTasks().stream()
+        .anyMatch(task -> Tasks.getState(state, roster, task) == TaskState.TASK_RUNNING)) {
       return Optional.empty();
     }
     return findFinishCause(state, roster, index.getTask(Task.FIRST_ID))
@@ -49,7 +50,10 @@ public final class OpeningPolicy {
       return Optional.of("too few sites have privacy budget left");
     }
     return Tasks.hasReachedLimit(state, roster, task)
-        ? Optional.of("round " + roster.getSettings().schedule().maxRounds() + " was the last that max_rounds allows")
+        ? Optional.of(
+            "round "
+                + roster.getSettings().schedule().maxRounds()
+                + " was the last that max_rounds allows")
         : Optional.empty();
   }
 
@@ -72,7 +76,11 @@ public final class OpeningPolicy {
    * Tasks that are due take turns.
    */
   static Optional<String> findDueTask(
-      GroupState state, Roster roster, long openedAtNanos, TaskOpenings openings, PolicyClock clock) {
+      GroupState state,
+      Roster roster,
+      long openedAtNanos,
+      TaskOpenings openings,
+      PolicyClock clock) {
     if (!state.getPauseCause().isEmpty() || !PaidRounds.isBaseVersionServed(state)) {
       return Optional.empty();
     }
@@ -85,11 +93,19 @@ public final class OpeningPolicy {
     for (TaskIndex.Entry task : tasks) {
       Duration interval =
           Comparators.max(
-              roster.selectTask(task.definition()).getSettings().schedule().period().multipliedBy(periodCount),
+              roster
+                  .selectTask(task.definition())
+                  .getSettings()
+                  .schedule()
+                  .period()
+                  .multipliedBy(periodCount),
               computeBackoff(getConsecutiveRefusals(state, roster, task.id()).size()));
       if (Tasks.getState(state, roster, task) == TaskState.TASK_RUNNING
           && (getPreviousRound(state) == 0
-              || openings.findOpening(task).map(nanos -> clock.hasElapsed(nanos, interval)).orElse(true))) {
+              || openings
+                  .findOpening(task)
+                  .map(nanos -> clock.hasElapsed(nanos, interval))
+                  .orElse(true))) {
         return Optional.of(task.id());
       }
     }
@@ -101,16 +117,17 @@ public final class OpeningPolicy {
   }
 
   /**
-   * Returns the reasons of the task's rounds refused since its last version or resume, newest first. There
-   * are none until a round has tried {@code roster}.
+   * Returns the reasons of the task's rounds refused since its last version or resume, newest
+   * first. There are none until a round has tried {@code roster}.
    */
-  private static List<Reason> getConsecutiveRefusals(GroupState state, Roster roster, String taskId) {
+  private static List<Reason> getConsecutiveRefusals(
+      GroupState state, Roster roster, String taskId) {
     if (state.getRound().getRosterVersion() != roster.getVersion()) {
       return List.of();
     }
     return state.getRecentRoundsList().reversed().stream()
         .filter(result -> result.getTask().getId().equals(taskId))
-.takeWhile(result -> result.hasRefusal() && result.getRound() > state.getRetryAfterRound())
+        .takeWhile(result -> result.hasRefusal() && result.getRound() > state.getRetryAfterRound())
         .map(result -> result.getRefusal().getReason())
         .toList();
   }

@@ -1,25 +1,25 @@
 package org.nareva.aggregator.state;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import org.nareva.config.Task;
-import org.nareva.documents.TaskIndex;
-import org.nareva.protocol.v1.TaskPosition;
-import java.util.TreeMap;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.nareva.aggregator.v1.FinishRecovery;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.config.Task;
+import org.nareva.documents.TaskIndex;
 import org.nareva.documents.Versions;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Checkpoint;
 import org.nareva.protocol.v1.CopyProgress;
+import org.nareva.protocol.v1.TaskPosition;
 import org.nareva.protocol.v1.Version;
 
 /** Decides what a national group that may have been restored takes from holders and regions. */
@@ -107,7 +107,8 @@ public final class RecoveryPolicy {
   }
 
   /** Adds a record for each task that has newly lost versions. */
-  private static void addRestoredVersions(FinishRecovery.Builder finish, GroupState state, List<Version> chain) {
+  private static void addRestoredVersions(
+      FinishRecovery.Builder finish, GroupState state, List<Version> chain) {
     Map<String, Integer> baseNumbers = new HashMap<>();
     Set<Long> lostNumbers = new TreeSet<>(state.getRecovery().getMissingVersionsList());
     for (int number = 0; number < chain.size(); number++) {
@@ -126,21 +127,26 @@ public final class RecoveryPolicy {
       Version lost = chain.get((int) number);
       String id = lost.getTask().getId();
       // A task that has lost every version gets no record, so the first task's lists them.
-      lostNumbersByTask.computeIfAbsent(baseNumbers.containsKey(id) ? id : Task.FIRST_ID, _ -> new ArrayList<>()).add(number);
-      if (number > baseNumbers.getOrDefault(id, Integer.MAX_VALUE) && !lost.getOperatorId().isEmpty()) {
+      lostNumbersByTask
+          .computeIfAbsent(baseNumbers.containsKey(id) ? id : Task.FIRST_ID, _ -> new ArrayList<>())
+          .add(number);
+      if (number > baseNumbers.getOrDefault(id, Integer.MAX_VALUE)
+          && !lost.getOperatorId().isEmpty()) {
         finish.setPauseCause("the files of an operator's version were lost in a restore");
       }
     }
     List<ByteString> records = new ArrayList<>(state.getVersionsList());
     lostNumbersByTask.forEach(
         (id, numbers) -> {
-          Version.Builder restored = createRestoredVersion(state, chain.get(baseNumbers.getOrDefault(id, 0)), numbers);
+          Version.Builder restored =
+              createRestoredVersion(state, chain.get(baseNumbers.getOrDefault(id, 0)), numbers);
           records.add(TaskIndex.of(records).appendVersion(restored).build().toByteString());
           finish.addRestoredVersions(records.getLast());
         });
   }
 
-  private static Version.Builder createRestoredVersion(GroupState state, Version base, List<Long> lostNumbers) {
+  private static Version.Builder createRestoredVersion(
+      GroupState state, Version base, List<Long> lostNumbers) {
     Version.Builder version =
         Version.newBuilder()
             .setFormatVersion(Versions.FORMAT_VERSION)

@@ -45,7 +45,7 @@ public final class RecoveryTransitions {
     RecoveryState recovery = after.getRecovery();
     return before.getPauseCause().equals(after.getPauseCause())
             && before.getBarredSitesList().equals(after.getBarredSitesList())
-&& before.getTaskControls().equals(after.getTaskControls())
+            && before.getTaskControls().equals(after.getTaskControls())
         ? after
         : setRecovery(
             after,

@@ -57,7 +57,14 @@ public final class RegionalPolicy {
     }
 
     private Inputs dropOtherTasks(Round round) {
-      return new Inputs(roster, regionId, groupId, nationalView, isLate, directive, CheckIns.dropOtherTasks(liveness, round));
+      return new Inputs(
+          roster,
+          regionId,
+          groupId,
+          nationalView,
+          isLate,
+          directive,
+          CheckIns.dropOtherTasks(liveness, round));
     }
 
     boolean isReplaced() {
@@ -141,7 +148,9 @@ public final class RegionalPolicy {
     var state = GroupTransitions.INITIAL_STATE.toBuilder().setRound(previous).build();
     Command open = builder.build();
     Round opened = GroupTransitions.apply(Tier.REGIONAL, state, open).getRound();
-    return decideSpec(opened, inputs.dropOtherTasks(opened)).map(spec -> Commands.attachSpec(open, spec)).orElse(open);
+    return decideSpec(opened, inputs.dropOtherTasks(opened))
+        .map(spec -> Commands.attachSpec(open, spec))
+        .orElse(open);
   }
 
   /** Returns what the region tells the national tier with each heartbeat. */
@@ -153,7 +162,7 @@ public final class RegionalPolicy {
             .map(Child::getId)
             .collect(Collectors.toSet());
     CheckIn.Builder checkIn = CheckIn.newBuilder().setTaskId(round.getTask().getId());
-Liveness sites = CheckIns.dropOtherTasks(inputs.liveness(), round);
+    Liveness sites = CheckIns.dropOtherTasks(inputs.liveness(), round);
     boolean isComplete = true;
     for (Member site : inputs.roster().getSites(inputs.regionId())) {
       if (!refusedIds.contains(site.id()) && Rounds.findExclusion(round, site.id()).isEmpty()) {

@@ -102,7 +102,10 @@ public final class RoundHistory {
               }
               return version == null || !result.hasRefusal()
                   ? result
-                  : (version.hasTask() ? result.toBuilder().setTask(version.getTask()) : result.toBuilder()).clearRefusal()
+                  : (version.hasTask()
+                          ? result.toBuilder().setTask(version.getTask())
+                          : result.toBuilder())
+                      .clearRefusal()
                       .setVersion(version.getNumber())
                       .setSiteCount(version.getSiteCount())
                       .setIsRecovered(true)

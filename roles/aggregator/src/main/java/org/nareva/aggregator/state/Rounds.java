@@ -12,7 +12,6 @@ import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.RoundOrBuilder;
-import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Manifest;
@@ -235,8 +234,7 @@ public final class Rounds {
 
   /** Returns whether {@code version} may be the next record of {@code state}. */
   static boolean extendsChain(GroupState state, Version version) {
-    return Tasks.getIndex(state).isExtendedBy(version)
-        && hasCurrentFormatAndRoster(state, version);
+    return Tasks.getIndex(state).isExtendedBy(version) && hasCurrentFormatAndRoster(state, version);
   }
 
   /** A format-1 record needs no operator's signature, and an older roster may list revoked keys. */

@@ -1,6 +1,5 @@
 package org.nareva.aggregator.state;
 
-import org.nareva.documents.Versions;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.RecoveryState;
+import org.nareva.documents.Versions;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;
@@ -31,7 +31,8 @@ public final class StoredFiles {
     // Format 2 could lose a version's inputs without recording it, and a replay would need them.
     boolean precedesFormat3 = number < state.getMigratedVersionCount();
     Version version = Rounds.parseVersion(state.getVersions(number));
-    if (precedesFormat3 || !RecoveryTransitions.hasFiles(state, Versions.getParentNumber(version))) {
+    if (precedesFormat3
+        || !RecoveryTransitions.hasFiles(state, Versions.getParentNumber(version))) {
       files.addAll(Derivations.getDerivedModelFiles(version));
     }
     return files;
@@ -48,7 +49,8 @@ public final class StoredFiles {
   public static List<BlobRef> listReplayFiles(ByteString record) {
     Version version = Rounds.parseVersion(record);
     List<BlobRef> files = listUnderivedFiles(record);
-    if (version.hasPackedAggregate() && Versions.getTaskVersion(version) % getCheckpointInterval(version) == 0) {
+    if (version.hasPackedAggregate()
+        && Versions.getTaskVersion(version) % getCheckpointInterval(version) == 0) {
       files.add(version.getOptimizerState());
       if (version.hasDelta()) {
         files.add(version.getWeights());

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.nareva.documents.TaskIndex;
+
 /** When a leader has seen each task's last round open. Only the leader loop uses it. */
 public final class TaskOpenings {
   private final Map<String, Long> openedAtNanosById = new LinkedHashMap<>();

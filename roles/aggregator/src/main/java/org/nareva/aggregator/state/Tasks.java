@@ -1,23 +1,24 @@
 package org.nareva.aggregator.state;
 
 import java.util.ArrayList;
-import org.nareva.aggregator.v1.GroupState;
 import java.util.List;
-import org.nareva.aggregator.v1.Open;
 import java.util.Optional;
-import org.nareva.protocol.v1.Reason;
-import org.nareva.protocol.RefusedException;
-import org.nareva.config.Roster;
-import org.nareva.protocol.v1.RoundTask;
 import java.util.Set;
+import java.util.TreeSet;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Open;
+import org.nareva.config.Roster;
 import org.nareva.config.Task;
+import org.nareva.documents.TaskIndex;
+import org.nareva.documents.Versions;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundTask;
 import org.nareva.protocol.v1.TaskChange;
 import org.nareva.protocol.v1.TaskControls;
-import org.nareva.documents.TaskIndex;
 import org.nareva.protocol.v1.TaskState;
 import org.nareva.protocol.v1.TaskStatus;
-import java.util.TreeSet;
-import org.nareva.documents.Versions;
+
 /** The tasks of the national state, and the transitions that pause, resume and close them. */
 public final class Tasks {
   private Tasks() {}
@@ -27,10 +28,13 @@ public final class Tasks {
   }
 
   public static TaskIndex getServedIndex(GroupState state) {
-    return TaskIndex.of(state.getVersionsList().subList(0, (int) ServedVersions.getCount(Tier.NATIONAL, state)));
+    return TaskIndex.of(
+        state.getVersionsList().subList(0, (int) ServedVersions.getCount(Tier.NATIONAL, state)));
   }
 
-  /** Returns the number of the version from which the last round started, while it is in progress. */
+  /**
+   * Returns the number of the version from which the last round started, while it is in progress.
+   */
   public static int getBaseNumber(GroupState state) {
     return getIndex(state).getTask(state.getRound().getTask().getId()).getLatestNumber();
   }
@@ -47,14 +51,19 @@ public final class Tasks {
   public static long getHighestAllowance(GroupState state, Roster roster, long lastRound) {
     return getIndex(state).listTasks().stream()
         .map(task -> roster.selectTask(task.definition()))
-        .filter(each -> each.findTask().filter(task -> task.definition().getFirstRound() <= lastRound).isPresent())
+        .filter(
+            each ->
+                each.findTask()
+                    .filter(task -> task.definition().getFirstRound() <= lastRound)
+                    .isPresent())
         .mapToLong(each -> each.getSettings().budget().getAllowance())
         .max()
         .orElse(0);
   }
 
   /** Describes the tasks whose version 0 is served. */
-  public static List<TaskStatus> createStatuses(GroupState state, Roster roster, boolean includesDetails) {
+  public static List<TaskStatus> createStatuses(
+      GroupState state, Roster roster, boolean includesDetails) {
     TaskIndex served = getServedIndex(state);
     List<TaskStatus> statuses = new ArrayList<>();
     for (TaskIndex.Entry task : served.listTasks()) {
@@ -67,7 +76,8 @@ public final class Tasks {
       if (includesDetails) {
         status
             .setDefinition(task.definition())
-            .setApprovedVersion(served.findApproval(task.id()).map(Versions::getApprovedTaskVersion).orElse(0L));
+            .setApprovedVersion(
+                served.findApproval(task.id()).map(Versions::getApprovedTaskVersion).orElse(0L));
       }
       statuses.add(status.build());
     }
@@ -84,7 +94,8 @@ public final class Tasks {
     if (!roster.selectTask(task.definition()).isTaskAuthorized()) {
       return TaskState.TASK_UNAUTHORIZED;
     }
-    if (!task.id().equals(Task.FIRST_ID) && !RecoveryTransitions.hasFiles(state, task.getLatestNumber())) {
+    if (!task.id().equals(Task.FIRST_ID)
+        && !RecoveryTransitions.hasFiles(state, task.getLatestNumber())) {
       return TaskState.TASK_LOST;
     }
     return state.getTaskControls().getPausedIdsList().contains(task.id())
@@ -118,7 +129,8 @@ public final class Tasks {
       return Optional.empty();
     }
     TaskIndex.Entry task = index.getTask(id);
-    RoundTask.Builder result = RoundTask.newBuilder().setId(id).setBaseNumber(task.getLatestNumber());
+    RoundTask.Builder result =
+        RoundTask.newBuilder().setId(id).setBaseNumber(task.getLatestNumber());
     if (!id.equals(Task.FIRST_ID)) {
       result.setDefinition(task.definition());
     }
@@ -133,7 +145,8 @@ public final class Tasks {
     String id = open.getTask().getId();
     TaskControls controls = state.getTaskControls();
     if (controls.getPausedIdsList().contains(id) || controls.getClosedIdsList().contains(id)) {
-      throw new RefusedException(Reason.ROUND_NOT_READY, "task " + Task.formatName(id) + " is paused or closed");
+      throw new RefusedException(
+          Reason.ROUND_NOT_READY, "task " + Task.formatName(id) + " is paused or closed");
     }
     if (!open.getModel().equals(Versions.getTrainingModel(getIndex(state).getLatestVersion(id)))
         || !createRoundTask(state, id)
@@ -157,9 +170,12 @@ public final class Tasks {
       case TASK_RUNNING -> next.setRetryAfterRound(state.getRound().getNumber());
       case TASK_PAUSED -> pausedIds.add(id);
       case TASK_CLOSED -> closedIds.add(id);
-      default -> throw new RefusedException(Reason.MALFORMED, "a task can only be paused, resumed or closed");
+      default ->
+          throw new RefusedException(
+              Reason.MALFORMED, "a task can only be paused, resumed or closed");
     }
-    return next.setTaskControls(TaskControls.newBuilder().addAllPausedIds(pausedIds).addAllClosedIds(closedIds))
+    return next.setTaskControls(
+            TaskControls.newBuilder().addAllPausedIds(pausedIds).addAllClosedIds(closedIds))
         .build();
   }
 }

@@ -1,7 +1,5 @@
 package org.nareva.aggregator.versions;
 
-import org.nareva.aggregator.state.Tasks;
-import org.nareva.documents.Versions;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -18,11 +16,13 @@ import org.nareva.aggregator.serving.CachedFiles;
 import org.nareva.aggregator.serving.FileLease;
 import org.nareva.aggregator.state.RecoveryTransitions;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.Tasks;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.client.Blobs;
 import org.nareva.config.FileStamp;
 import org.nareva.derivation.DeltaOptimizer.ModelPaths;
 import org.nareva.derivation.ModelDescriptions;
+import org.nareva.documents.Versions;
 import org.nareva.model.ModelDescription.Privacy;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Version;
@@ -75,7 +75,10 @@ final class DeltaModels {
     }
   }
 
-  /** Returns the model fields of the version after {@code parentNumber}, whose files are then cached. */
+  /**
+   * Returns the model fields of the version after {@code parentNumber}, whose files are then
+   * cached.
+   */
   synchronized Version deriveModel(GroupState state, int parentNumber, RoundInputs inputs)
       throws IOException {
     Version previous = Rounds.parseVersion(state.getVersions(parentNumber));

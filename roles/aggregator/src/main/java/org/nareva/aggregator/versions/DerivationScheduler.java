@@ -1,7 +1,5 @@
 package org.nareva.aggregator.versions;
 
-import org.nareva.documents.TaskIndex;
-import org.nareva.aggregator.state.Tasks;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -13,11 +11,13 @@ import org.nareva.aggregator.group.Signal;
 import org.nareva.aggregator.serving.CachedFiles;
 import org.nareva.aggregator.state.Derivations;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.Tasks;
 import org.nareva.aggregator.unmasking.WarmUp;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.Summary;
 import org.nareva.client.Blobs;
+import org.nareva.documents.TaskIndex;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Version;
@@ -116,7 +116,9 @@ public final class DerivationScheduler implements AutoCloseable {
     List<BlobRef> retainedFiles = new ArrayList<>(files);
     retainedFiles.add(Rounds.parseVersion(state.getVersions(count - 2)).getWeights());
     for (TaskIndex.Entry task : Tasks.listOpenTasks(state, replica.getRoster())) {
-      retainedFiles.addAll(Derivations.getDerivedModelFiles(Rounds.parseVersion(state.getVersions(task.getLatestNumber()))));
+      retainedFiles.addAll(
+          Derivations.getDerivedModelFiles(
+              Rounds.parseVersion(state.getVersions(task.getLatestNumber()))));
     }
     state.getVersionsList().subList(Math.max(0, count - RETAINED_DELTA_COUNT), count).stream()
         .map(Rounds::parseVersion)

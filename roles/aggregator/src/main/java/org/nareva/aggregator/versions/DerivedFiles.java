@@ -1,8 +1,5 @@
 package org.nareva.aggregator.versions;
 
-import org.nareva.config.Task;
-import org.nareva.aggregator.state.Tasks;
-import org.nareva.documents.Versions;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
@@ -21,13 +18,16 @@ import org.nareva.aggregator.serving.CachedFiles;
 import org.nareva.aggregator.serving.FileLease;
 import org.nareva.aggregator.state.RecoveryTransitions;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.Tasks;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.client.Blobs;
 import org.nareva.config.Settings;
+import org.nareva.config.Task;
 import org.nareva.derivation.ModelDescriptions;
 import org.nareva.derivation.ServerStep;
 import org.nareva.derivation.SuppliedModel;
 import org.nareva.documents.RoundSpec;
+import org.nareva.documents.Versions;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.ModelDescription.Privacy;
 import org.nareva.model.ModelFile;
@@ -81,7 +81,8 @@ final class DerivedFiles {
    */
   boolean prepareStep(GroupState state) throws IOException {
     int number = Tasks.getBaseNumber(state);
-    Settings settings = replica.getRoster().selectTask(state.getRound().getTask().getDefinition()).getSettings();
+    Settings settings =
+        replica.getRoster().selectTask(state.getRound().getTask().getDefinition()).getSettings();
     if (producesDelta(state, number, settings, RoundSpec.selectMechanism(settings))) {
       deltaModels.prepareStep(state);
       return false;
@@ -186,7 +187,8 @@ final class DerivedFiles {
     Deque<Version> steps = new ArrayDeque<>(List.of(version));
     FileLease current = findBase(state, Versions.getParentNumber(version), steps);
     try {
-      if (!version.getTask().getId().equals(Task.FIRST_ID) || !SuppliedModel.usesDeltas(replica.getRoster().getSettings())
+      if (!version.getTask().getId().equals(Task.FIRST_ID)
+          || !SuppliedModel.usesDeltas(replica.getRoster().getSettings())
           || !ServerOptimizer.isUnthresholded(TensorFile.readInfo(current.path()))) {
         return false;
       }

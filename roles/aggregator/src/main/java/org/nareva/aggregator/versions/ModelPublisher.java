@@ -1,10 +1,5 @@
 package org.nareva.aggregator.versions;
 
-import org.nareva.config.Settings;
-import org.nareva.config.Task;
-import org.nareva.documents.TaskDefinitions;
-import org.nareva.protocol.v1.TaskPosition;
-import org.nareva.aggregator.state.Tasks;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,9 +16,13 @@ import org.nareva.aggregator.recovery.Certifier;
 import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.RecoveryTransitions;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.Tasks;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.client.Blobs;
+import org.nareva.config.Settings;
+import org.nareva.config.Task;
 import org.nareva.documents.OperatorApprovals;
+import org.nareva.documents.TaskDefinitions;
 import org.nareva.documents.Versions;
 import org.nareva.model.hospital.RiskCalibration;
 import org.nareva.protocol.Hashes;
@@ -33,6 +32,7 @@ import org.nareva.protocol.v1.PublishChunk;
 import org.nareva.protocol.v1.PublishReply;
 import org.nareva.protocol.v1.PublishRequest;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.TaskPosition;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.BlobId;
 import org.nareva.tensors.InvalidTensorFileException;
@@ -55,7 +55,7 @@ public final class ModelPublisher {
 
   private final LocalReplica replica;
   private final Certifier certifier;
-  
+
   private final VersionDeriver deriver;
   private final AtomicInteger runningSaveCount = new AtomicInteger();
   private volatile long leaseEndNanos = System.nanoTime();
@@ -64,7 +64,6 @@ public final class ModelPublisher {
     this.replica = replica;
     this.certifier = certifier;
     this.deriver = deriver;
-    
   }
 
   /** Returns whether an operator is waiting for the interval between two rounds. */
@@ -186,7 +185,8 @@ public final class ModelPublisher {
           "the request needs a source and a request_id of " + Versions.REQUEST_ID_SIZE + " bytes");
     }
     long size = request.getFile().getSize();
-    int dimension = createWriter(replica.getState(), request).getTaskRoster().getSettings().dimension();
+    int dimension =
+        createWriter(replica.getState(), request).getTaskRoster().getSettings().dimension();
     long maxSize = Safetensors.computeMaxSize(dimension, Float.BYTES);
     if (request.hasFile() && (size < 1 || size > maxSize)) {
       throw new RefusedException(
@@ -216,7 +216,8 @@ public final class ModelPublisher {
       throw new RefusedException(
           Reason.NOT_FOUND, "version " + number + " does not exist, or has lost its files");
     }
-    if (request.getRepublishedVersion() != Tasks.getIndex(state).getTask(request.getTaskId()).getLatestNumber()) {
+    if (request.getRepublishedVersion()
+        != Tasks.getIndex(state).getTask(request.getTaskId()).getLatestNumber()) {
       throw new RefusedException(
           Reason.ROUND_CLOSED, "an approval must republish the latest version");
     }
@@ -229,11 +230,15 @@ public final class ModelPublisher {
     }
     return request.getTaskId().equals(Task.FIRST_ID)
         ? new VersionWriter(replica)
-        : new VersionWriter(replica, Tasks.getIndex(state).getTask(request.getTaskId()).definition());
+        : new VersionWriter(
+            replica, Tasks.getIndex(state).getTask(request.getTaskId()).definition());
   }
 
   private static TaskPosition createInitialPosition(PublishRequest request) {
-    return TaskPosition.newBuilder().setId(request.getTaskId()).setDefinition(request.getTaskDefinition()).build();
+    return TaskPosition.newBuilder()
+        .setId(request.getTaskId())
+        .setDefinition(request.getTaskDefinition())
+        .build();
   }
 
   private Version.Builder prepareSupplied(
@@ -244,7 +249,9 @@ public final class ModelPublisher {
     }
     return request.hasTaskDefinition()
         ? versionWriter.putTaskInitial(file).setTask(createInitialPosition(request))
-        : versionWriter.putSupplied(Objects.requireNonNull(file)).setOrigin(Version.Origin.SUPPLIED);
+        : versionWriter
+            .putSupplied(Objects.requireNonNull(file))
+            .setOrigin(Version.Origin.SUPPLIED);
   }
 
   private void checkSupplied(GroupState state, PublishRequest request, Path file, Settings settings)
@@ -261,7 +268,8 @@ public final class ModelPublisher {
     checkLayout(state, request, TensorFile.readInfo(file), settings.dimension());
   }
 
-  private Version.Builder prepareRepublished(GroupState state, PublishRequest request, VersionWriter versionWriter)
+  private Version.Builder prepareRepublished(
+      GroupState state, PublishRequest request, VersionWriter versionWriter)
       throws IOException, InterruptedException {
     Version earlier = Rounds.parseVersion(state.getVersions((int) request.getRepublishedVersion()));
     TensorInfo weights = TensorFile.readInfo(obtainFile(earlier.getWeights()));
@@ -286,7 +294,8 @@ public final class ModelPublisher {
   }
 
   /** Sites decline a layout that their trainers do not expect, which stops training. */
-  private void checkLayout(GroupState state, PublishRequest request, TensorInfo model, int dimension)
+  private void checkLayout(
+      GroupState state, PublishRequest request, TensorInfo model, int dimension)
       throws IOException, InterruptedException {
     TensorLayout layout = model.layout();
     if (layout.getValueCount() != dimension) {
@@ -299,7 +308,9 @@ public final class ModelPublisher {
       return;
     }
     Optional<String> difference =
-        findLayoutChange(obtainFile(Tasks.getIndex(state).getLatestVersion(request.getTaskId()).getWeights()), model);
+        findLayoutChange(
+            obtainFile(Tasks.getIndex(state).getLatestVersion(request.getTaskId()).getWeights()),
+            model);
     if (difference.isPresent()) {
       throw new RefusedException(
           Reason.INVALID_MODEL,
@@ -337,6 +348,4 @@ public final class ModelPublisher {
     }
     return replica.getPayloads().getVerified(id);
   }
-
-  
 }

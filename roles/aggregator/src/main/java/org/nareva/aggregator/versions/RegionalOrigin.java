@@ -1,6 +1,5 @@
 package org.nareva.aggregator.versions;
 
-import org.nareva.documents.Versions;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -21,6 +20,7 @@ import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.client.UnavailableException;
 import org.nareva.documents.DeltaFile;
+import org.nareva.documents.Versions;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;

@@ -28,6 +28,7 @@ record RoundInputs(Roster roster, RoundManifest manifest, IntSource aggregate) {
   RoundInputs {
     roster = manifest.getSpec().getRoster(); // It has the settings of the round's task.
   }
+
   /** By hash. Verifying a roster takes longer than a step of a replay. */
   private static final ResultCache<BlobRef, Roster> OLDER_ROSTERS = new ResultCache<>(2);
 

@@ -1,7 +1,5 @@
 package org.nareva.aggregator.versions;
 
-import org.nareva.protocol.v1.TaskPosition;
-import org.nareva.aggregator.state.Tasks;
 import static org.nareva.aggregator.versions.VersionFiles.THREADS;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -21,6 +19,7 @@ import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.StoredFiles;
+import org.nareva.aggregator.state.Tasks;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.KeySum;
 import org.nareva.aggregator.v1.PendingVersion;
@@ -36,6 +35,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.TaskPosition;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.DurableFiles;
 import org.nareva.storage.TaskFailures;

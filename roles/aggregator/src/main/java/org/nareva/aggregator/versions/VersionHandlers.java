@@ -1,13 +1,13 @@
 package org.nareva.aggregator.versions;
 
-import org.nareva.protocol.v1.SignedVersion;
-import org.nareva.aggregator.http.TaskVersions;
 import java.util.OptionalLong;
+import org.nareva.aggregator.http.TaskVersions;
 import org.nareva.aggregator.http.VersionSource;
 import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ChainRequest;
+import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.VersionChain;
 import org.nareva.protocol.v1.VersionReply;
 import org.nareva.protocol.v1.VersionRequest;
@@ -31,7 +31,10 @@ public final class VersionHandlers {
     authorizer.requireReader();
     OptionalLong number =
         request.hasNumber() ? OptionalLong.of(request.getNumber()) : OptionalLong.empty();
-    SignedVersion version = request.hasTaskId() ? new TaskVersions(versions).getVersion(request.getTaskId(), number) : versions.getVersion(number);
+    SignedVersion version =
+        request.hasTaskId()
+            ? new TaskVersions(versions).getVersion(request.getTaskId(), number)
+            : versions.getVersion(number);
     return VersionReply.newBuilder().setVersion(version).build();
   }
 

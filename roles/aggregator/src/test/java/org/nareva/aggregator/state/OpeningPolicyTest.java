@@ -108,6 +108,8 @@ class OpeningPolicyTest {
   }
 
   private boolean opensRound(Duration sinceOpening) {
-    return OpeningPolicy.findDueTask(national.state, roster, 0, new TaskOpenings(), new PolicyClock(sinceOpening.toNanos())).isPresent();
+    return OpeningPolicy.findDueTask(
+            national.state, roster, 0, new TaskOpenings(), new PolicyClock(sinceOpening.toNanos()))
+        .isPresent();
   }
 }

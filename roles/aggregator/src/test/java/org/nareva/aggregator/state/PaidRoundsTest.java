@@ -107,7 +107,13 @@ class PaidRoundsTest {
     return IntStream.rangeClosed(1, 100)
         .filter(
             count ->
-                OpeningPolicy.findDueTask(national.state, roster, 0, new TaskOpenings(), new PolicyClock(Schedule.DEFAULT.period().toNanos() * count)).isPresent())
+                OpeningPolicy.findDueTask(
+                        national.state,
+                        roster,
+                        0,
+                        new TaskOpenings(),
+                        new PolicyClock(Schedule.DEFAULT.period().toNanos() * count))
+                    .isPresent())
         .findFirst();
   }
 }

@@ -17,7 +17,8 @@ public record LedgerState(
     @Nullable LedgerEntry lastEntry,
     long closedRound,
     @Nullable SpendDoubt lastDoubt,
-    int undeliveredCount, TaskSpends taskSpends) {
+    int undeliveredCount,
+    TaskSpends taskSpends) {
   public static final LedgerState EMPTY = new LedgerState(0, null, 0, null, 0, TaskSpends.EMPTY);
 
   /** Returns the highest round with a release, or 0. */
@@ -77,7 +78,8 @@ public record LedgerState(
         header.getRound() >= getLastRound() ? entry : lastEntry,
         closedRound,
         lastDoubt,
-        entry.receipt() != null ? 0 : undeliveredCount + (isNewRelease ? 1 : 0), taskSpends.withEntry(entry, totalSpent));
+        entry.receipt() != null ? 0 : undeliveredCount + (isNewRelease ? 1 : 0),
+        taskSpends.withEntry(entry, totalSpent));
   }
 
   public LedgerState withClosedRound(long round) {

@@ -74,7 +74,10 @@ public record SpendReconciler(String siteId, Roster roster, long allowance) {
       if (rounds.getLastRound() > coveredRound && (isOutdated || !rounds.getIsInterrupted())) {
         long first = Math.clamp(rounds.getFirstRound(), coveredRound + 1, rounds.getLastRound());
         boolean mayLackRoster = record.getLacksRosters() || rounds.getMayBeReused();
-        long cost = Math.max(rounds.getMaxCost(), mayLackRoster ? Math.max(computeMaxCost(state), record.getMaxTaskCost()) : 0);
+        long cost =
+            Math.max(
+                rounds.getMaxCost(),
+                mayLackRoster ? Math.max(computeMaxCost(state), record.getMaxTaskCost()) : 0);
         firstRound = Math.min(firstRound, first);
         lastRound = rounds.getLastRound();
         maxTotal = saturatedAdd(maxTotal, saturatedMultiply(lastRound - first + 1, cost));

@@ -2,12 +2,13 @@ package org.nareva.site.ledger;
 
 import com.google.common.math.LongMath;
 import java.util.HashMap;
-import org.nareva.protocol.v1.Header;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.nareva.config.Roster;
 import org.nareva.documents.SiteHeader;
-import java.util.stream.Stream;
+import org.nareva.protocol.v1.Header;
+
 /**
  * How a ledger's total divides among tasks, in units of 1e-12 rho. A ledger that has lost entries
  * knows only the sum of their costs, which then counts toward every task that may have caused it.
@@ -27,7 +28,9 @@ public record TaskSpends(Map<String, Known> knownByTask, List<Gap> gaps) {
     boolean isAssumed = entry.origin() == LedgerEntry.Origin.ASSUMED;
     long amount = header.getTotalSpent() - previousTotal - (isAssumed ? 0 : header.getCost());
     List<Gap> nextGaps =
-        amount > 0 ? Stream.concat(gaps.stream(), Stream.of(new Gap(amount, header.getRound()))).toList() : gaps;
+        amount > 0
+            ? Stream.concat(gaps.stream(), Stream.of(new Gap(amount, header.getRound()))).toList()
+            : gaps;
     Map<String, Known> known = new HashMap<>(knownByTask);
     if (!isAssumed && header.getTotalSpent() > previousTotal) {
       known.merge(
@@ -48,7 +51,10 @@ public record TaskSpends(Map<String, Known> knownByTask, List<Gap> gaps) {
           roster
               .findTask()
               .map(task -> Math.max(0, gap.lastRound - task.definition().getFirstRound() + 1))
-              .map(roundCount -> LongMath.saturatedMultiply(roundCount, roster.getSettings().budget().getAllowance()))
+              .map(
+                  roundCount ->
+                      LongMath.saturatedMultiply(
+                          roundCount, roster.getSettings().budget().getAllowance()))
               .orElse(Long.MAX_VALUE);
       spent += Math.min(gap.amount, limit);
     }

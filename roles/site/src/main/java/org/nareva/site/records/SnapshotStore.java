@@ -153,16 +153,25 @@ public class SnapshotStore {
     }
   }
 
-  /** The export that a task shares with the first may be half-written, or older than a person's import. */
+  /**
+   * The export that a task shares with the first may be half-written, or older than a person's
+   * import.
+   */
   private void requireCurrentSource() throws IOException {
     NodeConfig firstConfig = config.selectFirstTask();
-    if (config.getRoster().findTask().isEmpty() || !config.getRecords().equals(firstConfig.getRecords())) {
+    if (config.getRoster().findTask().isEmpty()
+        || !config.getRecords().equals(firstConfig.getRecords())) {
       return;
     }
     var first = new SnapshotStore(firstConfig);
     Snapshot snapshot = first.findReusableSnapshot().orElse(null);
-    if (snapshot != null && !(first.isCurrent(snapshot) && snapshot.manifest().source().equals(getInput().getName()))) {
-      throw new IOException("the site's current records are not those of " + getSource() + "; run 'nareva records import'");
+    if (snapshot != null
+        && !(first.isCurrent(snapshot)
+            && snapshot.manifest().source().equals(getInput().getName()))) {
+      throw new IOException(
+          "the site's current records are not those of "
+              + getSource()
+              + "; run 'nareva records import'");
     }
   }
 

@@ -1,26 +1,30 @@
 package org.nareva.site.records;
 
-import java.util.ArrayList;
-import org.nareva.config.ConfigException;
-import org.nareva.storage.DurableFiles;
-import java.nio.file.Files;
-import java.io.IOException;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.List;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import org.nareva.config.NodeConfig;
-import java.util.Optional;
 import java.nio.file.Path;
-import org.nareva.protocol.v1.Signed;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.nareva.config.ConfigException;
+import org.nareva.config.NodeConfig;
 import org.nareva.config.Task;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.storage.DurableFiles;
+
 /** A site's directory for each task after the first. All their content can be obtained again. */
 public final class TaskDirectories {
   private static final String DEFINITION_FILE_NAME = "definition";
 
   private TaskDirectories() {}
 
-  /** Creates the directory of the task that {@code config} selects, and empties one of another definition. */
+  /**
+   * Creates the directory of the task that {@code config} selects, and empties one of another
+   * definition.
+   */
   public static void storeDefinition(NodeConfig config, Task task) throws IOException {
     Path directory = config.getTaskDirectory();
     if (!readDefinition(directory).equals(Optional.of(task))) {
@@ -59,7 +63,9 @@ public final class TaskDirectories {
 
   private static Optional<Task> readDefinition(Path directory) throws IOException {
     try {
-      return Optional.of(Task.parse(Signed.parseFrom(Files.readAllBytes(directory.resolve(DEFINITION_FILE_NAME)))));
+      return Optional.of(
+          Task.parse(
+              Signed.parseFrom(Files.readAllBytes(directory.resolve(DEFINITION_FILE_NAME)))));
     } catch (NoSuchFileException | InvalidProtocolBufferException | ConfigException _) {
       return Optional.empty();
     }

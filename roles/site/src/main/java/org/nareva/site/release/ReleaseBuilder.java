@@ -57,7 +57,9 @@ public final class ReleaseBuilder {
   }
 
   /** {@code taskSpent} is the part of {@code totalSpent} that counts toward the spec's task. */
-  public Signed writePayload(RoundedUpdate update, RoundSpec spec, long totalSpent, long taskSpent, Listener listener) throws IOException {
+  public Signed writePayload(
+      RoundedUpdate update, RoundSpec spec, long totalSpent, long taskSpent, Listener listener)
+      throws IOException {
     var secrets = new ReleaseSecrets(spec, update, ReleaseSecrets.drawEntropy());
     String siteId = config.getSelf().id();
     Header.Builder header =
@@ -69,8 +71,8 @@ public final class ReleaseBuilder {
             .setCost(spec.getCost())
             .setPatientUnit(spec.getCalibration().query().hasPatientUnit())
             .setTotalSpent(totalSpent)
-.setTaskId(spec.getRoster().getTaskId())
-.setTaskSpent(taskSpent == totalSpent ? 0 : taskSpent)
+            .setTaskId(spec.getRoster().getTaskId())
+            .setTaskSpent(taskSpent == totalSpent ? 0 : taskSpent)
             .setDelta(config.getPolicy().budget().delta());
     try (PayloadFile file = outbox.createPayload(spec.getRound())) {
       MaskKey key = secrets.createKey();

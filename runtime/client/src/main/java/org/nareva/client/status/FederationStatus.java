@@ -1,7 +1,6 @@
 package org.nareva.client.status;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import org.nareva.config.Task;
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
@@ -22,6 +21,7 @@ import org.nareva.client.ProbeFailure.State;
 import org.nareva.config.CertificateExpiry;
 import org.nareva.config.Member;
 import org.nareva.config.Roster;
+import org.nareva.config.Task;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.KeyHolderStatus;
@@ -57,7 +57,9 @@ public record FederationStatus(
     List<Failure> failures,
     List<Certificate> expiringCertificates,
     List<Problem> problems,
-    Timeline timeline, List<SiteStatus> sites, List<TaskSummary> tasks) {
+    Timeline timeline,
+    List<SiteStatus> sites,
+    List<TaskSummary> tasks) {
 
   /**
    * The round's fields are the leader's, or else those of the replica that has applied most. {@code
@@ -87,8 +89,14 @@ public record FederationStatus(
   /** The noised number of listed sites whose training failed. The estimate may be negative. */
   public record FailedTrainers(double estimate, double standardDeviation) {}
 
-  /** {@code task} is null while the federation has only one, and {@code version} is that task's own number. */
-public record Round(long round, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String task, long version,
+  /**
+   * {@code task} is null while the federation has only one, and {@code version} is that task's own
+   * number.
+   */
+  public record Round(
+      long round,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String task,
+      long version,
       int siteCount,
       @Nullable FailedTrainers failedTrainers,
       @Nullable Cause refusal,
@@ -97,8 +105,10 @@ public record Round(long round, @JsonInclude(JsonInclude.Include.NON_NULL) @Null
       @Nullable RoundWait waitedFor) {
     public String describeOutcome() {
       if (refusal != null) {
-        return (task == null ? "" : task + ": ") + "refused: " + refusal; }
-      return (task == null ? "" : task + ": ") + (version > 0 ? "saved version " + version : "sealed")
+        return (task == null ? "" : task + ": ") + "refused: " + refusal;
+      }
+      return (task == null ? "" : task + ": ")
+          + (version > 0 ? "saved version " + version : "sealed")
           + " with "
           + siteCount
           + " sites";
@@ -151,7 +161,13 @@ public record Round(long round, @JsonInclude(JsonInclude.Include.NON_NULL) @Null
     return new FederationStatus(
         roster.getFederation(),
         roster.getVersion(),
-        current.map(status -> status.getTasksCount() == 0 ? status.getLatestVersion() : status.getTasks(0).getLatestVersion()).orElse(null),
+        current
+            .map(
+                status ->
+                    status.getTasksCount() == 0
+                        ? status.getLatestVersion()
+                        : status.getTasks(0).getLatestVersion())
+            .orElse(null),
         current
             .filter(status -> status.getDetails().hasFileLoss())
             .map(status -> status.getDetails().getFileLoss().getVersionCount())
@@ -176,8 +192,12 @@ public record Round(long round, @JsonInclude(JsonInclude.Include.NON_NULL) @Null
             .map(expiry -> new Certificate(expiry, now))
             .toList(),
         new ProblemFinder(replies, sites).findProblems(now),
-        Timeline.create(roster.getSettings(), national, sites), sites,
-current.stream().flatMap(status -> status.getTasksList().stream()).map(task -> TaskSummary.create(task, roster)).toList());
+        Timeline.create(roster.getSettings(), national, sites),
+        sites,
+        current.stream()
+            .flatMap(status -> status.getTasksList().stream())
+            .map(task -> TaskSummary.create(task, roster))
+            .toList());
   }
 
   private static List<Failure> listFailures(NodeStatuses replies) {
@@ -226,8 +246,10 @@ current.stream().flatMap(status -> status.getTasksList().stream()).map(task -> T
         .forEach((id, refusal) -> refusedChildren.put(id, new Cause(refusal)));
     return new Round(
         result.getRound(),
-result.hasTask() ? Task.formatName(result.getTask().getId()) : null,
-result.hasTask() && result.getVersion() > 0 ? result.getTask().getVersion() : result.getVersion(),
+        result.hasTask() ? Task.formatName(result.getTask().getId()) : null,
+        result.hasTask() && result.getVersion() > 0
+            ? result.getTask().getVersion()
+            : result.getVersion(),
         result.hasRefusal() ? 0 : result.getSiteCount(),
         result.hasFailureCount()
             ? new FailedTrainers(
@@ -276,7 +298,8 @@ result.hasTask() && result.getVersion() > 0 ? result.getTask().getVersion() : re
           && regional.getSiteCount() > 0
           && !result.getIsRecovered()) {
         if (!result.hasRefusal() && !result.containsRefusedChildren(regionId)) {
-          RoundResult.Builder saved = regional.toBuilder().clearRefusal().setVersion(result.getVersion());
+          RoundResult.Builder saved =
+              regional.toBuilder().clearRefusal().setVersion(result.getVersion());
           return (result.hasTask() ? saved.setTask(result.getTask()) : saved).build();
         }
         Refusal refusal = result.getRefusedChildrenOrDefault(regionId, result.getRefusal());

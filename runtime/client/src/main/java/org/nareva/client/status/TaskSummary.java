@@ -1,14 +1,15 @@
 package org.nareva.client.status;
 
-import org.nareva.privacy.Accountant;
-import org.nareva.privacy.Budget;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.nareva.config.Roster;
-import org.nareva.documents.RoundSpec;
 import org.nareva.config.Settings;
 import org.nareva.config.Task;
+import org.nareva.documents.RoundSpec;
+import org.nareva.privacy.Accountant;
+import org.nareva.privacy.Budget;
 import org.nareva.protocol.v1.TaskStatus;
+
 /**
  * One task, as {@code status --json} and the dashboard show it.
  *
@@ -42,7 +43,10 @@ public record TaskSummary(
           case TASK_CLOSED, TASK_UNAUTHORIZED, TASK_LOST -> false;
           default -> true;
         };
-    long paidCount = mayContinue ? settings.countRounds() : Math.min(status.getRoundCount(), settings.countRounds());
+    long paidCount =
+        mayContinue
+            ? settings.countRounds()
+            : Math.min(status.getRoundCount(), settings.countRounds());
     double cap = roster.getSettings().budget().getCap();
     return new TaskSummary(
         Task.formatName(status.getId()),

@@ -40,10 +40,16 @@ public record Timeline(
     if (settings.schedule().maxRounds() > 0) {
       roundCount = Math.min(roundCount, settings.schedule().maxRounds() - round);
     }
-    Instant savedAt = NodeStatuses.isCurrent(national) ? toInstant(details.getServedVersionSavedAtMillis()) : null;
-if (national.getTasksCount() > 1) {
+    Instant savedAt =
+        NodeStatuses.isCurrent(national)
+            ? toInstant(details.getServedVersionSavedAtMillis())
+            : null;
+    if (national.getTasksCount() > 1) {
       // The forecasts follow the first task's period and allowance.
-      return new Timeline(savedAt, toInstant(details.getOpenedAtMillis()), null, null, null); } return new Timeline(savedAt,
+      return new Timeline(savedAt, toInstant(details.getOpenedAtMillis()), null, null, null);
+    }
+    return new Timeline(
+        savedAt,
         toInstant(details.getOpenedAtMillis()),
         forecastOpening(national, 1),
         remainingCounts.length == 0 || remainingCounts[0] == 0
