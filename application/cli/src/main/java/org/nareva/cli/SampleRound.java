@@ -1,5 +1,10 @@
 package org.nareva.cli;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.URI;
+import org.nareva.config.Roster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -28,7 +33,7 @@ final class SampleRound {
   private SampleRound() {}
 
   /** The argument is a new directory for the federation. Halts once version 1 is readable. */
-  public static void main(String[] arguments) throws InterruptedException {
+  public static void main(String[] arguments) throws IOException, InterruptedException {
     ParentWatchdog.start();
     var schedule = new Schedule(Duration.ZERO, TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, 1, false);
     Settings settings = Settings.create(DIMENSION, new Budget(8, 1e-6, 1), SITE_COUNT, schedule);
@@ -36,7 +41,8 @@ final class SampleRound {
         Provisioner.create(
             FederationFile.createLocal(settings, List.of(SITE_COUNT), REPLICA_COUNT, REPLICA_COUNT),
             Path.of(arguments[0]));
-    for (Member member : federation.loadOperator().getRoster().getMembers()) {
+    Roster roster = federation.loadOperator().getRoster();
+    for (Member member : roster.getMembers()) {
       if (member.role() != Role.OPERATOR) {
         Thread.ofPlatform().start(() -> runNode(member, federation));
       }
@@ -46,7 +52,13 @@ final class SampleRound {
     while (runCommand("model", "get", directory, "--version=1", "--output=" + weights) != 0) {
       Thread.sleep(POLL_INTERVAL);
     }
-    Runtime.getRuntime().halt(0);
+    Member replica = roster.getReplicas(Roster.NATIONAL_GROUP).getFirst();
+    String url = federation.loadNode(replica.id()).getHttp().getUrl() + "v1/models/latest";
+    try (InputStream description = URI.create(url).toURL().openStream()) {
+      description.transferTo(OutputStream.nullOutputStream());
+    } finally {
+      Runtime.getRuntime().halt(0);
+    }
   }
 
   private static void runNode(Member member, FederationDirectory federation) {

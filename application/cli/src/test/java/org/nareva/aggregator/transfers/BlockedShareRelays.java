@@ -10,6 +10,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.rounds.ChildMonitor;
 import org.nareva.aggregator.rounds.TierRole;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Round;
@@ -31,7 +32,7 @@ public final class BlockedShareRelays implements AutoCloseable {
               return keyHolderReply.join();
             });
     PayloadWriter writer = Reflection.newProxy(PayloadWriter.class, (_, _, _) -> Path.of(""));
-    var validator = new UploadValidator(replica, role);
+    var validator = new UploadValidator(replica, role, new ChildMonitor(replica));
     Round round = replica.getRound();
     for (int index = 0; index < regionCount; index++) {
       Child child = round.getChildren(0).toBuilder().setId("region-" + index).build();

@@ -14,7 +14,7 @@ import org.nareva.aggregator.transfers.Downloads;
 import org.nareva.aggregator.transfers.RunningSum;
 import org.nareva.aggregator.transfers.TransferHandlers;
 import org.nareva.aggregator.transfers.UploadChunkMarshaller;
-import org.nareva.aggregator.unmasking.WarmUp;
+import org.nareva.aggregator.transfers.KernelWarmUp;
 import org.nareva.aggregator.v1.Round;
 
 /**
@@ -28,7 +28,6 @@ public final class Aggregation {
   final ChildMonitor children;
 
   private final RunningSum sum;
-  private final WarmUp warmUp;
   private final Subscriptions subscriptions;
   private final ActionRunner runner;
   private long assignmentNumber;
@@ -39,7 +38,6 @@ public final class Aggregation {
     this.sum = sum;
     this.children = children;
     authorizer = new Authorizer(replica, role, children);
-    warmUp = new WarmUp(replica);
     subscriptions = new Subscriptions(replica, role, children);
     runner = new ActionRunner(this::perform, replica);
   }
@@ -55,6 +53,7 @@ public final class Aggregation {
 
   void startTerm() {
     role.setLeading(true);
+    KernelWarmUp.startOnce(replica.getRoster().getSettings().dimension());
   }
 
   /** Runs the actions that the policy requires now, and {@code extraActions}. */
@@ -86,10 +85,7 @@ public final class Aggregation {
         replica.verifySpecOf(propose.command());
         replica.commit(propose.command());
       }
-      case Action.Accumulate accumulate -> {
-        warmUp.startOnce();
-        sum.accumulate(accumulate.round());
-      }
+      case Action.Accumulate accumulate -> sum.accumulate(accumulate.round());
       case Action.Regional _, Action.National _ -> role.perform(action);
     }
   }

@@ -37,7 +37,7 @@ public final class TransferHandlers {
     this.replica = replica;
     this.authorizer = authorizer;
     this.children = children;
-    validator = new UploadValidator(replica, role);
+    validator = new UploadValidator(replica, role, children);
     uploads = new Uploads(replica, validator, children::recordActivity);
     this.downloads = downloads;
   }

@@ -1,6 +1,12 @@
 package org.nareva.aggregator.transfers;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import org.nareva.aggregator.rounds.ChildMonitor;
+import org.nareva.aggregator.state.FailureDetector.Contact;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +44,8 @@ final class UploadValidator {
   /** Leaves one of four carrier threads to the running sum, calls and chunks. */
   private static final int REGIONAL_PERMIT_COUNT = 3;
 
+  private static final Duration MAX_ACCEPTANCE_DELAY = Duration.ofSeconds(1);
+
   /** Bounds the buffers in memory, whatever the number of children. */
   private final Semaphore verificationPermits;
 
@@ -46,8 +54,12 @@ final class UploadValidator {
 
   private final LocalReplica replica;
   private final RoundRole role;
+  private final ChildMonitor children;
+  private final AcceptanceBatcher acceptances =
+ new AcceptanceBatcher(this::listAwaitedSites, this::getMaxAcceptanceDelay);
 
-  UploadValidator(LocalReplica replica, RoundRole role) {
+  UploadValidator(LocalReplica replica, RoundRole role, ChildMonitor children) {
+    this.children = children;
     this.replica = replica;
     this.role = role;
     verificationPermits =
@@ -115,10 +127,39 @@ final class UploadValidator {
       childPermit.release();
     }
     writer.awaitMajority(); // Here, so that the other commands of a batch do not wait for it.
-    replica.commit(
-        Commands.forChild(round.getNumber(), child.getId()).setAccept(offer.getPayload()).build(),
-        List.of(getPayloadId(offer)));
+    Command accept =
+        Commands.forChild(round.getNumber(), child.getId()).setAccept(offer.getPayload()).build();
+    acceptances.commitInBatch(
+        child.getId(), () -> replica.commit(accept, List.of(getPayloadId(offer))));
     return confirmReceipt(createReceipt(round, child));
+  }
+
+  /** A site that was heard within this time cannot count as silent until after the same again. */
+  private Duration getMaxAcceptanceDelay() {
+    return Comparators.min(
+        MAX_ACCEPTANCE_DELAY, replica.getSchedule().getMinSiteTimeout().dividedBy(3));
+  }
+
+  /** Returns none at the national tier, which starts to derive from each accepted summary. */
+  private Set<String> listAwaitedSites() {
+    if (replica.tier == Tier.NATIONAL) {
+      return Set.of();
+    }
+    Round round = replica.getRound();
+    Map<String, Contact> contacts = children.getContacts();
+    Duration maxAge = getMaxAcceptanceDelay();
+    Set<String> siteIds = new HashSet<>();
+    for (Child site : round.getChildrenList()) {
+      Contact contact = contacts.get(site.getId());
+      if (!site.getAccepted()
+          && !site.hasRefusal()
+          && contact != null
+          && contact.report().getFinishedRound() < round.getNumber()
+          && contact.age().compareTo(maxAge) < 0) {
+        siteIds.add(site.getId());
+      }
+    }
+    return siteIds;
   }
 
   /** Returns {@code receipt} once it may be sent. */

@@ -42,18 +42,13 @@ public final class WarmUp {
     this.replica = replica;
   }
 
-  /** Returns at once. Only the first call in a round that has a spec has an effect. */
-  public void startOnce() {
-    startThread(WarmUp::runSummation);
-  }
-
   /**
-   * Also unmasks, and runs a server step, which overwrites any result of {@code optimizerState}.
+   * Returns at once. Only the first call in a round that has a spec has an effect. Its server step
+   * overwrites any result of {@code optimizerState}.
    */
   public void startOnce(@Nullable Callable<FloatTensors> optimizerState) {
     startThread(
         spec -> {
-          runSummation(spec);
           runUnmasking(spec);
           if (optimizerState != null) {
             runServerStep(spec, optimizerState.call());
@@ -74,21 +69,6 @@ public final class WarmUp {
       loops.run(replica.getSpec(state.getRound().getSpec()));
     } catch (Exception _) {
       // The round's own steps fail with the same cause, and report it.
-    }
-  }
-
-  private static void runSummation(RoundSpec spec) {
-    int length = Mask.GROUP_LENGTH;
-    int[] sum = sampleResidues(spec, length);
-    int[] values = new int[length];
-    Packing packing = spec.createPacking(PayloadKind.SUMMARY);
-    ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(packing.getPackedSize(length)));
-    for (int offset = 0;
-        offset < Math.min(MAX_VALUE_COUNT, spec.getPaddedLength());
-        offset += length) {
-      packing.pack(sum, 0, length, buffer.clear());
-      packing.unpack(buffer.flip(), values, 0, length);
-      Vectors.add(spec.getModulus(), sum, 0, values, 0, length);
     }
   }
 
