@@ -3,6 +3,7 @@ package org.nareva.aggregator.health;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.TreeSet;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rounds.AdoptedRegions;
 import org.nareva.aggregator.rounds.ChildMonitor;
@@ -135,6 +136,7 @@ public final class StatusHandlers {
     return status
         .setDiskFailed(health.hasFailed(LeaderStep.DISK))
         .setIsolated(replica.group.isIsolated())
+        .addAllVoterIds(new TreeSet<>(replica.group.getVoters().ids()))
         .setReady(
             status.getReady()
                 && !status.getDiskFailed()
