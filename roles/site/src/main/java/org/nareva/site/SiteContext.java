@@ -12,6 +12,7 @@ import org.nareva.config.Settings;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.SiteBudget;
+import org.nareva.protocol.v1.Version;
 import org.nareva.site.ledger.BudgetStatus;
 import org.nareva.site.ledger.Ledger;
 import org.nareva.site.ledger.LedgerState;
@@ -128,6 +129,13 @@ record SiteContext(
   /** Identifies the records that the site last accepted. It is empty if they are not monitored. */
   Optional<Path> getSnapshotDirectory() {
     return snapshotWatcher.map(SnapshotWatcher::getSnapshotDirectory);
+  }
+
+  /** Returns the file to train on, in a round whose model is {@code roundModel}. */
+  BlobRef selectModelFile(Version version, BlobRef roundModel) {
+    return version.hasDelta() || config.getTrainer().isPresent()
+        ? version.getWeights()
+        : roundModel;
   }
 
   /** Opens and checks the downloaded {@code model}. */

@@ -42,6 +42,7 @@ import org.nareva.site.storage.PlatformTask;
 import org.nareva.site.storage.SiteStorage;
 import org.nareva.site.storage.StorageMonitor;
 import org.nareva.site.training.CommandTrainer;
+import org.nareva.site.training.StreamingTrainer;
 import org.nareva.site.training.TrainerRetrial;
 import org.nareva.site.training.Training;
 import org.nareva.site.training.TrainingPlan;
@@ -120,6 +121,9 @@ public final class SiteNode implements AutoCloseable {
                 roster.getFederation(),
                 ModelDescription.Privacy.PUBLIC,
                 roster.getSettings().records()));
+      }
+      if (!(plan.trainer() instanceof StreamingTrainer)) {
+        process.getWorkspaces().allocateNextBuffer(roster.getSettings().dimension());
       }
       var training = new Training(config, plan);
       Optional<SnapshotWatcher> snapshotWatcher =
