@@ -5,8 +5,9 @@ import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.Metadata;
+import io.grpc.Status;
 import io.grpc.MethodDescriptor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.RefusedException;
@@ -49,8 +50,7 @@ final class SiteSilencer implements ClientInterceptor {
   public <Q, R> ClientCall<Q, R> interceptCall(
       MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
     if (!runner.hasRoundEnded(silentRound.get())) {
-      // gRPC fails a call with an expired deadline before it opens a stream.
-      return next.newCall(method, options.withDeadlineAfter(-1, TimeUnit.SECONDS));
+      return new FailingCall<>();
     }
     return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
       @Override
@@ -80,5 +80,25 @@ final class SiteSilencer implements ClientInterceptor {
       Thread.currentThread().interrupt();
     }
     return createDropoutRefusal(round);
+  }
+
+  /** Never touches the channel, which would connect even for a call that it does not send. */
+  private static final class FailingCall<Q, R> extends ClientCall<Q, R> {
+    @Override
+    public void start(Listener<R> listener, Metadata headers) {
+      listener.onClose(Status.DEADLINE_EXCEEDED.withDescription("the site has dropped out"), new Metadata());
+    }
+
+    @Override
+    public void request(int messageCount) {}
+
+    @Override
+    public void cancel(@Nullable String message, @Nullable Throwable cause) {}
+
+    @Override
+    public void halfClose() {}
+
+    @Override
+    public void sendMessage(Q message) {}
   }
 }
