@@ -67,9 +67,9 @@ public interface ReplicatedState {
     return false;
   }
 
-  /** Returns the least interval between two heartbeats that only tell a follower of a commit. */
-  default Duration getCommitNoticeInterval() {
-    return Duration.ZERO;
+  /** Returns whether a follower is told of a commit at once, or only with the next heartbeat. */
+  default boolean announcesCommits() {
+    return true;
   }
 
   /**

@@ -274,8 +274,8 @@ public final class AppliedState implements ReplicatedState {
 
   /** National followers derive and sign what they apply. Nothing waits for a regional one. */
   @Override
-  public Duration getCommitNoticeInterval() {
-    return tier == Tier.NATIONAL ? Duration.ZERO : Duration.ofMillis(100);
+  public boolean announcesCommits() {
+    return tier == Tier.NATIONAL;
   }
 
   private void publishState(GroupState next) {

@@ -75,7 +75,6 @@ final class FollowerAppender extends LogAppenderBase {
   private @Nullable Call append;
   private @Nullable CompletableFuture<Long> snapshotTransfer;
   private long nextHeartbeatNanos = timerNanos;
-  private long nextCommitNoticeNanos = timerNanos;
   private long nextAttachmentNanos = timerNanos;
   private long lastGrowthNanos = timerNanos;
   private long lastLogIndex = NO_INDEX;
@@ -194,18 +193,13 @@ final class FollowerAppender extends LogAppenderBase {
   }
 
   private long getHeartbeatDueNanos() {
-    return hasUnannouncedCommit() && nextCommitNoticeNanos - nextHeartbeatNanos < 0
-        ? nextCommitNoticeNanos
-        : nextHeartbeatNanos;
+    return application.announcesCommits() && hasUnannouncedCommit() ? startNanos : nextHeartbeatNanos;
   }
 
   private void startHeartbeatIfDue() throws IOException {
     long now = System.nanoTime();
     if (heartbeat == null
         && (heartbeatRequested.getAndSet(false) || now - getHeartbeatDueNanos() >= 0)) {
-      if (hasUnannouncedCommit()) {
-        nextCommitNoticeNanos = now + application.getCommitNoticeInterval().toNanos();
-      }
       heartbeat = startCall(getPrevious(matchIndex + 1), List.of(), HEARTBEAT_TIMEOUT);
     }
   }
