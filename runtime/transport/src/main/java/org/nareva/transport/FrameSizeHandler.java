@@ -3,6 +3,8 @@ package org.nareva.transport;
 import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
 import io.grpc.netty.shaded.io.netty.buffer.ByteBufAllocator;
 import io.grpc.netty.shaded.io.netty.buffer.CompositeByteBuf;
+import io.grpc.netty.shaded.io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.grpc.netty.shaded.io.netty.channel.ServerChannel;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
 import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
@@ -18,6 +20,7 @@ import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Settings;
  */
 final class FrameSizeHandler extends ChannelInboundHandlerAdapter {
   static final int MAX_FRAME_SIZE = 256 << 10;
+  private static final int MIN_READ_SIZE = 2048;
   private static final int MAX_RECORD_COUNT = 64;
 
   private FrameSizeHandler() {}
@@ -25,6 +28,10 @@ final class FrameSizeHandler extends ChannelInboundHandlerAdapter {
   /** On a server channel, applies to each accepted connection. */
   static <C extends Channel> C install(C channel) {
     channel.pipeline().addFirst(new FrameSizeHandler());
+    if (!(channel instanceof ServerChannel)) {
+      // By default a read takes at most 64 KiB.
+      channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(MIN_READ_SIZE, MIN_READ_SIZE, MAX_FRAME_SIZE));
+    }
     return channel;
   }
 

@@ -151,7 +151,7 @@ public final class Tls {
               GrpcSslContexts.configure(builder, SslProvider.OPENSSL).protocols("TLSv1.3").build();
       // Under gRPC a resumed session never reaches the trust manager, so a client resumes none.
       context.sessionContext().setSessionCacheEnabled(false);
-      return context;
+      return new BatchingSslContext(context);
     } catch (SSLException e) {
       throw new IllegalStateException("cannot create a TLS context", e);
     }
