@@ -4,10 +4,10 @@ import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
 import io.grpc.netty.shaded.io.netty.buffer.ByteBufAllocator;
 import io.grpc.netty.shaded.io.netty.buffer.CompositeByteBuf;
 import io.grpc.netty.shaded.io.netty.channel.AdaptiveRecvByteBufAllocator;
-import io.grpc.netty.shaded.io.netty.channel.ServerChannel;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
 import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
+import io.grpc.netty.shaded.io.netty.channel.ServerChannel;
 import io.grpc.netty.shaded.io.netty.channel.WriteBufferWaterMark;
 import io.grpc.netty.shaded.io.netty.handler.codec.ByteToMessageDecoder;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
@@ -30,7 +30,10 @@ final class FrameSizeHandler extends ChannelInboundHandlerAdapter {
     channel.pipeline().addFirst(new FrameSizeHandler());
     if (!(channel instanceof ServerChannel)) {
       // By default a read takes at most 64 KiB.
-      channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(MIN_READ_SIZE, MIN_READ_SIZE, MAX_FRAME_SIZE));
+      channel
+          .config()
+          .setRecvByteBufAllocator(
+              new AdaptiveRecvByteBufAllocator(MIN_READ_SIZE, MIN_READ_SIZE, MAX_FRAME_SIZE));
     }
     return channel;
   }

@@ -2,7 +2,6 @@ package org.nareva.aggregator.group;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;

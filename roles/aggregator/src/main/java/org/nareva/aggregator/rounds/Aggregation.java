@@ -11,10 +11,10 @@ import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.transfers.Downloads;
+import org.nareva.aggregator.transfers.KernelWarmUp;
 import org.nareva.aggregator.transfers.RunningSum;
 import org.nareva.aggregator.transfers.TransferHandlers;
 import org.nareva.aggregator.transfers.UploadChunkMarshaller;
-import org.nareva.aggregator.transfers.KernelWarmUp;
 import org.nareva.aggregator.v1.Round;
 
 /**

@@ -7,9 +7,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.nareva.masking.Fingerprint;
 import org.nareva.masking.Modulus;
 import org.nareva.masking.Packing;
+import org.nareva.masking.Segment;
 import org.nareva.masking.Vectors;
 import org.nareva.storage.BlobId;
-import org.nareva.masking.Segment;
 
 /**
  * Runs the loops that verify and add a payload on random values, so that the JIT compiles them

@@ -4,18 +4,18 @@ import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.Set;
-import org.nareva.aggregator.rounds.ChildMonitor;
-import org.nareva.aggregator.state.FailureDetector.Contact;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.rounds.ChildMonitor;
 import org.nareva.aggregator.rounds.RoundRole;
 import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.FailureDetector.Contact;
 import org.nareva.aggregator.state.GroupTransitions;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
@@ -56,7 +56,7 @@ final class UploadValidator {
   private final RoundRole role;
   private final ChildMonitor children;
   private final AcceptanceBatcher acceptances =
- new AcceptanceBatcher(this::listAwaitedSites, this::getMaxAcceptanceDelay);
+      new AcceptanceBatcher(this::listAwaitedSites, this::getMaxAcceptanceDelay);
 
   UploadValidator(LocalReplica replica, RoundRole role, ChildMonitor children) {
     this.children = children;

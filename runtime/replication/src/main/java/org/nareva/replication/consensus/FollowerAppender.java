@@ -193,7 +193,9 @@ final class FollowerAppender extends LogAppenderBase {
   }
 
   private long getHeartbeatDueNanos() {
-    return application.announcesCommits() && hasUnannouncedCommit() ? startNanos : nextHeartbeatNanos;
+    return application.announcesCommits() && hasUnannouncedCommit()
+        ? startNanos
+        : nextHeartbeatNanos;
   }
 
   private void startHeartbeatIfDue() throws IOException {

@@ -6,8 +6,8 @@ import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.Metadata;
-import io.grpc.Status;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.RefusedException;
@@ -86,7 +86,8 @@ final class SiteSilencer implements ClientInterceptor {
   private static final class FailingCall<Q, R> extends ClientCall<Q, R> {
     @Override
     public void start(Listener<R> listener, Metadata headers) {
-      listener.onClose(Status.DEADLINE_EXCEEDED.withDescription("the site has dropped out"), new Metadata());
+      listener.onClose(
+          Status.DEADLINE_EXCEEDED.withDescription("the site has dropped out"), new Metadata());
     }
 
     @Override
