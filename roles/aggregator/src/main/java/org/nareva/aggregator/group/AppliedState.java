@@ -2,7 +2,6 @@ package org.nareva.aggregator.group;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -281,8 +280,8 @@ public final class AppliedState implements ReplicatedState {
 
   /** National followers derive and sign what they apply. Nothing waits for a regional one. */
   @Override
-  public Duration getCommitNoticeInterval() {
-    return tier == Tier.NATIONAL ? Duration.ZERO : Duration.ofMillis(100);
+  public boolean announcesCommits() {
+    return tier == Tier.NATIONAL;
   }
 
   private void publishState(GroupState next) {
