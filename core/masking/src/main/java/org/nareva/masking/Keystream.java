@@ -46,9 +46,9 @@ public final class Keystream implements RandomGenerator {
     return createStream(seed, label, substream, 0);
   }
 
-  /** Returns the stream of {@link #fromSeed(byte[], String)} after {@code wordCount} words. */
-  static Keystream resumeStream(byte[] seed, String label, long wordCount) {
-    Keystream stream = createStream(seed, label, 0, wordCount / WORDS_PER_COUNTER);
+  /** Returns the stream of {@link #fromSeed(byte[], String, long)} after {@code wordCount} words. */
+  static Keystream resumeStream(byte[] seed, String label, long substream, long wordCount) {
+    Keystream stream = createStream(seed, label, substream, wordCount / WORDS_PER_COUNTER);
     for (int i = 0; i < wordCount % WORDS_PER_COUNTER; i++) {
       var _ = stream.nextInt();
     }

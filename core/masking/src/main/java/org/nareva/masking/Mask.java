@@ -69,29 +69,24 @@ public final class Mask {
 
   /** As {@link #apply}, for one segment, in consecutive chunks. */
   public Cursor startApplying(int[] key, Segment segment) {
-    return new Cursor(key, 1, segment);
+    return new Cursor(key, 1, segment, null);
   }
 
   /** As {@link #remove}, for one segment, in consecutive chunks. */
   public Cursor startRemoving(int[] key, Segment segment) {
-    return new Cursor(key, -1, segment);
+    return new Cursor(key, -1, segment, null);
+  }
+
+  /** As {@link #startApplying}, for a cursor that supports {@link Cursor#hasChecksum}. */
+  Cursor startApplyingWithChecksum(int[] key, Segment segment) {
+    return new Cursor(key, 1, segment, new long[GROUP_LENGTH]);
   }
 
   /**
-   * Returns whether {@code a * key} adds up to {@code sum}, mod q, over {@code segment}, which
-   * consists of whole groups. It expands {@code a} again but runs no NTT, so it checks a computed
-   * mask. docs/design/masking.md has the derivation.
+   * Returns a number congruent to the sum of the values of {@code a * key}, from the sums of {@code
+   * a}'s groups. It runs no NTT: docs/design/masking.md has the derivation.
    */
-  boolean hasChecksum(int[] key, Segment segment, long sum) {
-    Keystream publicStream = createPublicStream(segment);
-    int[] words = new int[GROUP_LENGTH];
-    long[] wordSums = new long[GROUP_LENGTH];
-    for (int start = 0; start < segment.length(); start += GROUP_LENGTH) {
-      publicStream.fillUniformWords(modulus, words);
-      for (int first = 0; first < GROUP_LENGTH; first += Ring.DEGREE) {
-        accumulateBlock(words, wordSums, first);
-      }
-    }
+  private long computeChecksum(int[] key, long[] wordSums) {
     int[] weights = getSumWeights();
     long checksum = 0;
     for (int entry = 0; entry < Ring.DEGREE; entry++) {
@@ -102,7 +97,7 @@ public final class Mask {
       checksum +=
           modulus.multiply(modulus.reduce(entrySum), modulus.multiply(key[entry], weights[entry]));
     }
-    return modulus.reduce(checksum - sum) == 0;
+    return checksum;
   }
 
   private synchronized int[] getSumWeights() {
@@ -112,10 +107,12 @@ public final class Mask {
     return sumWeights;
   }
 
-  private Keystream createPublicStream(Segment segment) {
+  /** Returns the stream of {@code segment} after {@code wordCount} words. */
+  private Keystream createPublicStream(Segment segment, long wordCount) {
     return segmentOffsets == null
-        ? Keystream.fromSeed(seed, LABEL, segment.index())
-        : Keystream.resumeStream(seed, LABEL, findWordOffset(segmentOffsets, segment.index()));
+        ? Keystream.resumeStream(seed, LABEL, segment.index(), wordCount)
+        : Keystream.resumeStream(
+            seed, LABEL, 0, findWordOffset(segmentOffsets, segment.index()) + wordCount);
   }
 
   /** Rejected words shift all later ones, so this reads the stream up to the segment, once. */
@@ -123,7 +120,7 @@ public final class Mask {
     synchronized (offsets) {
       while (offsets.size() <= segmentIndex) {
         long offset = offsets.getLast();
-        Keystream stream = Keystream.resumeStream(seed, LABEL, offset);
+        Keystream stream = Keystream.resumeStream(seed, LABEL, 0, offset);
         int[] words = new int[GROUP_LENGTH];
         for (int start = 0; start < Segment.LENGTH; start += GROUP_LENGTH) {
           offset += stream.fillUniformWords(modulus, words);
@@ -142,6 +139,7 @@ public final class Mask {
 
   /** One pass over a segment. Holds about 200 KiB. Not thread-safe. */
   public final class Cursor {
+    private final Segment segment;
     private final Keystream publicStream;
     private final int[] words = new int[GROUP_LENGTH];
     private final double[] group = new double[GROUP_LENGTH];
@@ -150,15 +148,21 @@ public final class Mask {
     /** The middle of the results' range: (q - 1) / 2 for residues, 0 for centered values. */
     private final double center;
 
-    private int remainingCount;
+    /** The entrywise sum of the groups of {@code a} so far, taken before their NTT. */
+    private final long @Nullable [] wordSums;
 
-    private Cursor(int[] key, int sign, Segment segment) {
+    private int remainingCount;
+    private long wordCount;
+
+    private Cursor(int[] key, int sign, Segment segment, long @Nullable [] wordSums) {
       if (key.length != Ring.DEGREE) {
         throw new IllegalArgumentException(
             "key length must be " + Ring.DEGREE + ", got " + key.length);
       }
       modulus.checkResidues(key, 0, key.length);
-      publicStream = createPublicStream(segment);
+      this.segment = segment;
+      this.wordSums = wordSums;
+      publicStream = createPublicStream(segment, 0);
       remainingCount = segment.length();
       factors = ntt.createFactors(key, sign);
       center = sign > 0 ? (double) (modulus.getValue() >> 1) : 0;
@@ -178,12 +182,25 @@ public final class Mask {
       }
       remainingCount -= count;
       for (int start = 0; start < count; start += GROUP_LENGTH) {
-        publicStream.fillUniformWords(modulus, words);
+        wordCount += publicStream.fillUniformWords(modulus, words);
+        for (int first = 0; wordSums != null && first < GROUP_LENGTH; first += Ring.DEGREE) {
+          accumulateBlock(words, wordSums, first);
+        }
         ntt.transformProduct(words, factors, group);
         for (int first = 0; first < Math.min(GROUP_LENGTH, count - start); first += Ring.DEGREE) {
           addBlock(values, offset + start + first, first);
         }
       }
+    }
+
+    /**
+     * Returns whether the mask of a finished segment of whole groups adds up to {@code sum}, mod q,
+     * and its stream continues as a new one does, which a damaged key schedule or counter would not.
+     */
+    boolean hasChecksum(int[] key, long sum) {
+      long checksum = computeChecksum(key, Objects.requireNonNull(wordSums));
+      return modulus.reduce(checksum - sum) == 0
+          && publicStream.nextLong() == createPublicStream(segment, wordCount).nextLong();
     }
 
     /**

@@ -11,7 +11,6 @@ import java.util.Arrays;
  * with the right checksum. Not thread-safe.
  */
 public final class SegmentMasker {
-  private final Mask mask;
   private final int[] key;
   private final Packing packing;
   private final Fingerprint fingerprint;
@@ -24,13 +23,12 @@ public final class SegmentMasker {
 
   public SegmentMasker(
       Mask mask, int[] key, Segment segment, Packing packing, Fingerprint fingerprint) {
-    this.mask = mask;
     this.key = key;
     this.packing = packing;
     this.fingerprint = fingerprint;
     int groupCount = Math.ceilDiv(segment.length(), Mask.GROUP_LENGTH);
     wholeGroups = new Segment(segment.index(), segment.start(), groupCount * Mask.GROUP_LENGTH);
-    cursor = mask.startApplying(key, wholeGroups);
+    cursor = mask.startApplyingWithChecksum(key, wholeGroups);
     position = segment.start();
   }
 
@@ -57,7 +55,7 @@ public final class SegmentMasker {
    * @throws IllegalStateException if the applied mask does not have its checksum
    */
   public int[] finishSegment() {
-    if (!mask.hasChecksum(key, wholeGroups, maskSum)) {
+    if (!cursor.hasChecksum(key, maskSum)) {
       throw new IllegalStateException(
           "the mask of segment " + wholeGroups.index() + " does not have its checksum");
     }

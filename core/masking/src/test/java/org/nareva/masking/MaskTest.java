@@ -77,6 +77,21 @@ class MaskTest {
   }
 
   @Test
+  void checksumMatchesOnlyTheSumOfTheAppliedMask() {
+    var mask = new Mask(Modulus.of(1_032_193), new byte[32]);
+    int[] key = mask.sampleKey(Keystream.fromSeed(new byte[0], "key"));
+    int[] values = new int[3 * Mask.GROUP_LENGTH];
+    for (int error = 0; error < 2; error++) {
+      Arrays.fill(values, 0);
+      Mask.Cursor cursor =
+          mask.startApplyingWithChecksum(key, new Segment(1, Segment.LENGTH, values.length));
+      cursor.transformNext(values, 0, values.length);
+      long sum = Vectors.computeSum(values, 0, values.length);
+      assertThat(cursor.hasChecksum(key, sum + error)).isEqualTo(error == 0);
+    }
+  }
+
+  @Test
   void chunksMatchWholeVectorAndCannotFollowPartialGroup() {
     Mask mask = new Mask(Fixtures.LARGEST, Fixtures.SPEC_HASH);
     int[] key = mask.sampleKey(random);

@@ -70,7 +70,7 @@ public final class Release {
     }
     Arrays.fill(rounded, dimension, paddedLength, 0);
     do {
-      RandomRounding.roundValues(update, dimension, scale, rounded, random);
+      new RandomRounding(random).roundValues(update, dimension, scale, rounded);
     } while (!isWithinBound(dimension, Vectors.computeSquaredNorm(rounded, dimension)));
   }
 
@@ -89,7 +89,7 @@ public final class Release {
 
   /**
    * Returns whether a rounded update with the exact {@code squaredNorm} may be released. Otherwise
-   * it must be rounded again, which has probability at most exp(-1/2).
+   * it must be rounded again, which has probability at most 1/2.
    */
   public static boolean isWithinBound(int dimension, long squaredNorm) {
     return squaredNorm <= Calibration.computeMaxSquaredNorm(dimension);

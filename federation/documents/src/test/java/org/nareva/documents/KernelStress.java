@@ -1,5 +1,6 @@
 package org.nareva.documents;
 
+import org.nareva.privacy.RandomRounding;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -81,6 +82,11 @@ public final class KernelStress {
             copy ->
                 Release.addNoise(
                     copy, Calibration.compute(LENGTH, 48, 32, 1L << 40), createKeystream())));
+    float[] update = new float[LENGTH];
+    for (int index = 0; index < LENGTH; index++) {
+      update[index] = VALUES[index] / 7f;
+    }
+    kernels.put("rounding", modifyCopy(copy -> new RandomRounding(createKeystream()).roundValues(update, LENGTH, 0.3, copy)));
     kernels.put("mask", modifyCopy(copy -> mask.apply(copy, key)));
     kernels.put("unmask", modifyCopy(copy -> mask.remove(copy, key)));
     kernels.put(

@@ -154,11 +154,11 @@ public final class Clipping {
     byte[] seed = new byte[32];
     random.nextBytes(seed);
     return segment -> {
-      Keystream dither = Keystream.fromSeed(seed, DITHER_LABEL, segment.index());
+      var rounding = new RandomRounding(Keystream.fromSeed(seed, DITHER_LABEL, segment.index()));
       float[] values = new float[Mask.GROUP_LENGTH];
       return (start, count, rounded, _) -> {
         readPadded(update, start, count, values);
-        RandomRounding.roundValues(values, count, scale, rounded, dither);
+        rounding.roundValues(values, count, scale, rounded);
       };
     };
   }
