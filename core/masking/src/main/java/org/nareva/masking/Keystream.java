@@ -46,7 +46,9 @@ public final class Keystream implements RandomGenerator {
     return createStream(seed, label, substream, 0);
   }
 
-  /** Returns the stream of {@link #fromSeed(byte[], String, long)} after {@code wordCount} words. */
+  /**
+   * Returns the stream of {@link #fromSeed(byte[], String, long)} after {@code wordCount} words.
+   */
   static Keystream resumeStream(byte[] seed, String label, long substream, long wordCount) {
     Keystream stream = createStream(seed, label, substream, wordCount / WORDS_PER_COUNTER);
     for (int i = 0; i < wordCount % WORDS_PER_COUNTER; i++) {

@@ -195,7 +195,8 @@ public final class Mask {
 
     /**
      * Returns whether the mask of a finished segment of whole groups adds up to {@code sum}, mod q,
-     * and its stream continues as a new one does, which a damaged key schedule or counter would not.
+     * and its stream continues as a new one does, which a damaged key schedule or counter would
+     * not.
      */
     boolean hasChecksum(int[] key, long sum) {
       long checksum = computeChecksum(key, Objects.requireNonNull(wordSums));

@@ -1,12 +1,12 @@
 package org.nareva.privacy;
 
-import static org.nareva.masking.Lanes.INTS;
-import jdk.incubator.vector.IntVector;
 import static org.nareva.masking.Lanes.DOUBLES;
+import static org.nareva.masking.Lanes.INTS;
 import static org.nareva.masking.Lanes.ROUNDING_BIAS;
 import static org.nareva.masking.Lanes.loadAsDoubles;
 
 import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.IntVector;
 import org.nareva.masking.Keystream;
 import org.nareva.masking.Lanes;
 import org.nareva.masking.Ring;

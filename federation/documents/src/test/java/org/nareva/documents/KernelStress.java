@@ -1,6 +1,5 @@
 package org.nareva.documents;
 
-import org.nareva.privacy.RandomRounding;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -24,6 +23,7 @@ import org.nareva.masking.Segment;
 import org.nareva.masking.SegmentMasker;
 import org.nareva.masking.Vectors;
 import org.nareva.privacy.Calibration;
+import org.nareva.privacy.RandomRounding;
 import org.nareva.privacy.Release;
 import org.nareva.tensors.RiceCode;
 import org.nareva.tensors.Safetensors;
@@ -86,7 +86,10 @@ public final class KernelStress {
     for (int index = 0; index < LENGTH; index++) {
       update[index] = VALUES[index] / 7f;
     }
-    kernels.put("rounding", modifyCopy(copy -> new RandomRounding(createKeystream()).roundValues(update, LENGTH, 0.3, copy)));
+    kernels.put(
+        "rounding",
+        modifyCopy(
+            copy -> new RandomRounding(createKeystream()).roundValues(update, LENGTH, 0.3, copy)));
     kernels.put("mask", modifyCopy(copy -> mask.apply(copy, key)));
     kernels.put("unmask", modifyCopy(copy -> mask.remove(copy, key)));
     kernels.put(
