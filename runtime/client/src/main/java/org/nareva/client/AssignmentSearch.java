@@ -1,5 +1,7 @@
 package org.nareva.client;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
 import io.grpc.ManagedChannel;
@@ -140,24 +142,23 @@ final class AssignmentSearch implements AutoCloseable {
 
   /** Stays with one replica while it answers and knows a leader. Runs until interrupted. */
   private void pollGroup(List<Member> replicas) {
-    int pollCount = 0;
-    for (int index = ThreadLocalRandom.current().nextInt(replicas.size());
-        ;
-        index = (index + 1) % replicas.size()) {
-      Member member = replicas.get(index);
-      ManagedChannel channel = Channels.open(config, member);
-      try {
-        var replica = new Replica(member.id(), ClientInterceptors.intercept(channel, interceptors));
-        boolean isCurrent = true;
-        while (isCurrent) {
-          isCurrent = pollReplica(replica);
-          Thread.sleep(++pollCount < FAST_POLL_COUNT ? POLL_INTERVAL : SLOW_POLL_INTERVAL);
+    Map<String, ManagedChannel> channels = new HashMap<>();
+    int index = ThreadLocalRandom.current().nextInt(replicas.size());
+    try {
+      for (int pollCount = 1; ; pollCount++) {
+        Member member = replicas.get(index);
+        ManagedChannel channel =
+            channels.computeIfAbsent(member.id(), _ -> Channels.open(config, member));
+        if (!pollReplica(
+            new Replica(member.id(), ClientInterceptors.intercept(channel, interceptors)))) {
+          index = (index + 1) % replicas.size();
         }
-      } catch (InterruptedException _) {
-        return;
-      } finally {
-        channel.shutdownNow();
+        Thread.sleep(pollCount < FAST_POLL_COUNT ? POLL_INTERVAL : SLOW_POLL_INTERVAL);
       }
+    } catch (InterruptedException _) {
+      // The search has ended.
+    } finally {
+      channels.values().forEach(ManagedChannel::shutdownNow);
     }
   }
 

@@ -17,6 +17,11 @@ final class SubscriptionCall {
   /** Every replica is asked this often, so that one leader cannot withhold a new roster. */
   private static final Duration ROSTER_PROBE_INTERVAL = Duration.ofMinutes(5);
 
+  /** An acknowledgement is overdue after this multiple of the recent delay, within the limits. */
+  private static final int DELAY_FACTOR = 3;
+
+  private static final Duration MAX_PROBE_DELAY = Duration.ofSeconds(2);
+
   private final Target target;
   private final LeaderTracker tracker;
   private final Upstream.Subscriber subscriber;
@@ -25,6 +30,9 @@ final class SubscriptionCall {
   private long nextReportNanos = System.nanoTime();
   private long lastRosterProbeNanos = System.nanoTime();
   private OptionalLong unansweredSinceNanos = OptionalLong.empty();
+
+  /** The longest recent delay of an acknowledgement. Each further one shrinks it by a quarter. */
+  private long recentDelayNanos;
 
   SubscriptionCall(
       Target target, Upstream.Subscriber subscriber, RosterFetcher rosters, Runnable onProgress) {
@@ -81,8 +89,14 @@ final class SubscriptionCall {
       return Operation.NO_TIMEOUT;
     }
     Duration delay = Duration.ofNanos(System.nanoTime() - unansweredSinceNanos.getAsLong());
-    if (delay.compareTo(ReplicaCall.MIN_PROBE_DELAY) < 0) {
-      return ReplicaCall.MIN_PROBE_DELAY.minus(delay);
+    Duration probeDelay =
+        Duration.ofNanos(
+            Math.clamp(
+                DELAY_FACTOR * recentDelayNanos,
+                ReplicaCall.MIN_PROBE_DELAY.toNanos(),
+                MAX_PROBE_DELAY.toNanos()));
+    if (delay.compareTo(probeDelay) < 0) {
+      return probeDelay.minus(delay);
     }
     if (delay.compareTo(target.stallTimeout()) > 0) {
       throw Status.DEADLINE_EXCEEDED
@@ -104,6 +118,10 @@ final class SubscriptionCall {
       throw Status.UNAVAILABLE
           .withDescription("the leader has not sent roster " + view.getRosterVersion())
           .asException();
+    }
+    if (unansweredSinceNanos.isPresent()) {
+      recentDelayNanos =
+          Math.max(System.nanoTime() - unansweredSinceNanos.getAsLong(), recentDelayNanos * 3 / 4);
     }
     subscriber.handleView(view);
     unansweredSinceNanos = OptionalLong.empty();
