@@ -45,6 +45,9 @@ public final class Subscriptions {
   /** A certificate is checked at the start of a call, so a stream must not outlive it for long. */
   private static final Duration MAX_STREAM_AGE = Duration.ofHours(1);
 
+  /** Heartbeats share the directives for this long, since those take a sort of all regions. */
+  private static final long MAX_DIRECTIVES_AGE_NANOS = Duration.ofMillis(20).toNanos();
+
   /** Each lease counts from {@code createdAtNanos}. */
   private record Directives(
       Optional<Function<String, RoundDirective>> byChild, long createdAtNanos) {}
@@ -55,6 +58,8 @@ public final class Subscriptions {
 
   /** By member and child: a deposed regional leader and its successor can both have one. */
   private final Map<String, Stream> streams = new ConcurrentHashMap<>();
+
+  private volatile @Nullable Directives lastDirectives;
 
   public Subscriptions(LocalReplica replica, RoundRole role, ChildMonitor children) {
     this.replica = replica;
@@ -93,14 +98,24 @@ public final class Subscriptions {
     }
   }
 
+  private Directives getRecentDirectives() {
+    Directives last = lastDirectives;
+    return last != null && System.nanoTime() - last.createdAtNanos() < MAX_DIRECTIVES_AGE_NANOS
+        ? last
+        : createDirectives();
+  }
+
   private Directives createDirectives() {
     long nowNanos = System.nanoTime();
     // Only regions get directives.
-    return new Directives(
-        replica.tier == Tier.NATIONAL
-            ? role.createDirectives(children.getContactAges(), nowNanos)
-            : Optional.empty(),
-        nowNanos);
+    var directives =
+        new Directives(
+            replica.tier == Tier.NATIONAL
+                ? role.createDirectives(children.getContactAges(), nowNanos)
+                : Optional.empty(),
+            nowNanos);
+    lastDirectives = directives;
+    return directives;
   }
 
   void endAll() {
@@ -172,7 +187,7 @@ public final class Subscriptions {
         reportReceivedAtNanos = System.nanoTime();
         openRequest = report.hasGrantRequest() ? report.getGrantRequest() : null;
         sendAcknowledgement(
-            selectDirective(createDirectives()), answerOpenRequest(role.createGrantIssuer()));
+            selectDirective(getRecentDirectives()), answerOpenRequest(role.createGrantIssuer()));
       }
     }
 
