@@ -125,6 +125,7 @@ public final class FailureDetector {
   private final long startNanos;
   private final boolean hasFollowers;
   private final Map<String, ChildState> children = new HashMap<>();
+  private final ReturningSites returningSites = new ReturningSites();
   private Schedule schedule;
   private long lastMessageNanos;
   private long lastArrivalNanos;
@@ -361,7 +362,8 @@ public final class FailureDetector {
         absentIds.add(childIds.get(index));
       }
     }
-    return new Liveness(getReports(clock.getNowNanos()), silentIds, absentIds);
+    var liveness = new Liveness(getReports(clock.getNowNanos()), silentIds, absentIds);
+    return tier == Tier.REGIONAL && isDerived ? returningSites.update(round, liveness, clock.getNowNanos()) : liveness;
   }
 
   private Duration computeMinHeartbeatInterval(
