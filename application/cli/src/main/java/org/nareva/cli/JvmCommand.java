@@ -11,6 +11,7 @@ import org.nareva.config.PrivacyUnit;
 import org.nareva.config.Role;
 import org.nareva.config.Settings;
 import org.nareva.derivation.SuppliedModel;
+import org.nareva.masking.Segment;
 import org.nareva.records.EncodedRecords;
 import org.nareva.tensors.SegmentPool;
 import org.nareva.transport.EventLoops;
@@ -145,6 +146,9 @@ public final class JvmCommand {
         Math.min(
             dimension / VALUES_PER_IO_THREAD,
             role.isAggregator() ? MAX_PARALLEL_STREAMS : Math.min(nodeCount, MAX_PARALLEL_STREAMS));
+    if (role == Role.NATIONAL && dimension > Segment.LENGTH) {
+      streamCount = MAX_PARALLEL_STREAMS; // Most regions send their summaries at once.
+    }
     int ioThreadCount = Math.min(Math.max(sharedThreadCount, streamCount), coreCount / 2);
     int eventLoopCount = Math.max(role.isAggregator() ? 2 : 1, ioThreadCount);
     List<String> options = new ArrayList<>(MODULE_OPTIONS);
@@ -157,7 +161,8 @@ public final class JvmCommand {
     }
     // Loading classes would otherwise cause full collections.
     options.add("-XX:MetaspaceSize=128m");
-    options.add("-Xms48m");
+    // In a smaller heap, a round's segments and vectors start one marking after another.
+    options.add(role == Role.NATIONAL && dimension > Segment.LENGTH ? "-Xms256m" : "-Xms48m");
     options.add("-Xmx" + heapSize / MIB + "m");
     options.add("-XX:MaxDirectMemorySize=" + (1024 + 4 * nodeCount) + "m");
     options.add("-D" + EventLoops.THREAD_COUNT_PROPERTY + "=" + eventLoopCount);
@@ -198,6 +203,7 @@ public final class JvmCommand {
         "-XX:CICompilerCount=2",
         "-XX:ParallelGCThreads=2",
         "-XX:-G1UseConcRefinement", // Its thread wakes up to 20 times a second.
+        "-XX:-ClassUnloadingWithConcurrentMark", // It pauses every marking for 25 ms.
         "-XX:MaxNewSize=32m",
         "-XX:GCTimeRatio=4");
   }
