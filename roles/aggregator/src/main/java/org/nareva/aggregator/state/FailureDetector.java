@@ -363,7 +363,9 @@ public final class FailureDetector {
       }
     }
     var liveness = new Liveness(getReports(clock.getNowNanos()), silentIds, absentIds);
-    return tier == Tier.REGIONAL && isDerived ? returningSites.update(round, liveness, clock.getNowNanos()) : liveness;
+    return tier == Tier.REGIONAL && isDerived
+        ? returningSites.update(round, liveness, clock.getNowNanos())
+        : liveness;
   }
 
   private Duration computeMinHeartbeatInterval(

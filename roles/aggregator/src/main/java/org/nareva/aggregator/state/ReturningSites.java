@@ -10,8 +10,8 @@ import org.nareva.protocol.v1.Phase;
 
 /**
  * Keeps a site that returns from an absence among the silent ones until it has joined: by checking
- * in before a spec or shortly after it, or by asking for a grant. So no round waits for its start-up
- * or its late training, unless the floor needs it. Not thread-safe.
+ * in before a spec or shortly after it, or by asking for a grant. So no round waits for its
+ * start-up or its late training, unless the floor needs it. Not thread-safe.
  */
 final class ReturningSites {
   /** A check-in still counts within this fraction of the previous round's collection. */

@@ -2,11 +2,11 @@ package org.nareva.aggregator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.v1.CheckIn;
@@ -46,8 +46,7 @@ class ReturningSitesTest {
     recordAbsence("returning");
 
     assertThat(isSilent(CHECKED_IN)).isTrue();
-    assertThat(
-            isSilent(CHECKED_IN.toBuilder().setGrantRequest(GrantRequest.newBuilder()).build()))
+    assertThat(isSilent(CHECKED_IN.toBuilder().setGrantRequest(GrantRequest.newBuilder()).build()))
         .isFalse();
     assertThat(isSilent(CHECKED_IN)).isFalse();
   }
@@ -79,7 +78,9 @@ class ReturningSitesTest {
   }
 
   private void recordAbsence(String... siteIds) {
-    var _ = sites.update(round.build(), new Liveness(Map.of(), Set.of(siteIds), Set.of(siteIds)), nowNanos);
+    var _ =
+        sites.update(
+            round.build(), new Liveness(Map.of(), Set.of(siteIds), Set.of(siteIds)), nowNanos);
   }
 
   private boolean isSilent(ChildReport report) {
