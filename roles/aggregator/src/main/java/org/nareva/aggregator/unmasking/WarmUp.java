@@ -2,7 +2,6 @@ package org.nareva.aggregator.unmasking;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
@@ -17,13 +16,9 @@ import org.nareva.derivation.ModelDescriptions;
 import org.nareva.derivation.ServerStep;
 import org.nareva.derivation.SuppliedModel;
 import org.nareva.documents.PackedAggregate;
-import org.nareva.documents.PayloadKind;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.Unmasking;
-import org.nareva.masking.Mask;
-import org.nareva.masking.Packing;
 import org.nareva.masking.Segment;
-import org.nareva.masking.Vectors;
 import org.nareva.model.ModelDescription.Privacy;
 import org.nareva.model.ModelFile;
 import org.nareva.model.copies.TrainingCopy;
@@ -43,10 +38,6 @@ import org.nareva.tensors.Safetensors;
 public final class WarmUp {
   private static final int MAX_VALUE_COUNT = 4 * Segment.LENGTH;
 
-  private interface Loops {
-    void run(RoundSpec spec) throws Exception;
-  }
-
   private final LocalReplica replica;
   private final AtomicBoolean started = new AtomicBoolean();
 
@@ -54,55 +45,29 @@ public final class WarmUp {
     this.replica = replica;
   }
 
-  /** Returns at once. Only the first call in a round that has a spec has an effect. */
-  public void startOnce() {
-    startThread(WarmUp::runSummation);
-  }
-
   /**
-   * Also unmasks, and runs a server step, which overwrites any result of {@code optimizerState}.
+   * Returns at once. Only the first call in a round that has a spec has an effect. Its server step
+   * overwrites any result of {@code optimizerState}.
    */
   public void startOnce(@Nullable Callable<FloatTensors> optimizerState) {
-    startThread(
-        spec -> {
-          runSummation(spec);
-          if (spec.getPaddedLength() > Segment.LENGTH) {
-            runFilePasses(spec, /* hasDelta= */ optimizerState == null);
-          }
-          if (optimizerState != null) {
-            runServerStep(spec, optimizerState.call());
-          }
-        });
-  }
-
-  private void startThread(Loops loops) {
     GroupState state = replica.getState();
     if (!state.getRound().getSpec().isEmpty() && started.compareAndSet(false, true)) {
       // A virtual thread is not preempted, and would hold one of few carriers.
-      Thread.ofPlatform().daemon().name("warm-up").start(() -> runLoops(state, loops));
+      Thread.ofPlatform().daemon().name("warm-up").start(() -> runLoops(state, optimizerState));
     }
   }
 
-  private void runLoops(GroupState state, Loops loops) {
+  private void runLoops(GroupState state, @Nullable Callable<FloatTensors> optimizerState) {
     try {
-      loops.run(replica.getSpec(state.getRound().getSpec()));
+      RoundSpec spec = replica.getSpec(state.getRound().getSpec());
+      if (spec.getPaddedLength() > Segment.LENGTH) {
+        runFilePasses(spec, /* hasDelta= */ optimizerState == null);
+      }
+      if (optimizerState != null) {
+        runServerStep(spec, optimizerState.call());
+      }
     } catch (Exception _) {
       // The round's own steps fail with the same cause, and report it.
-    }
-  }
-
-  private static void runSummation(RoundSpec spec) {
-    int length = Mask.GROUP_LENGTH;
-    int[] sum = sampleResidues(spec, length);
-    int[] values = new int[length];
-    Packing packing = spec.createPacking(PayloadKind.SUMMARY);
-    ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(packing.getPackedSize(length)));
-    for (int offset = 0;
-        offset < Math.min(MAX_VALUE_COUNT, spec.getPaddedLength());
-        offset += length) {
-      packing.pack(sum, 0, length, buffer.clear());
-      packing.unpack(buffer.flip(), values, 0, length);
-      Vectors.add(spec.getModulus(), sum, 0, values, 0, length);
     }
   }
 
