@@ -1,5 +1,7 @@
 package org.nareva.config;
 
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import com.google.common.cache.Cache;
@@ -94,6 +96,7 @@ public final class Roster {
   private final @Nullable Task task;
   private final boolean isTaskAuthorized;
   private final Cache<Signed, Roster> taskViews;
+  private final Supplier<Optional<String>> taskConflict = Suppliers.memoize(this::computeTaskConflict);
 
   private Roster(
       Signed signed, RosterDocument document, RootKeyChain rootKeys, List<Revocation> enforced) {
@@ -209,20 +212,31 @@ public final class Roster {
     return isTaskAuthorized;
   }
 
-  /** Throws {@link ConfigException} unless the selected task may be added under this roster. */
+  /** Returns why the selected task can have no round under this roster. */
+  public Optional<String> findTaskConflict() {
+    return task == null ? Optional.empty() : taskConflict.get();
+  }
+
+  /** Throws {@link #findTaskConflict} as a {@link ConfigException}. */
   public void requireValidTask() {
-    ConfigException.require(
-        isTaskAuthorized, "no operator of roster %d has signed the task", version);
+    findTaskConflict()
+        .ifPresent(
+            conflict -> {
+              throw new ConfigException(conflict);
+            });
+  }
+
+  private Optional<String> computeTaskConflict() {
     int limit = base.settings.getMaxTaskDimension(settings);
-    ConfigException.require(
-        settings.dimension() <= limit,
-        "the task's dimension is %d, but the nodes' heaps allow %d",
-        settings.dimension(),
-        limit);
-    ConfigException.require(
-        settings.budget().getTaskCap() <= base.settings.budget().getCap(),
-        "the task's share exceeds the roster's cap");
-    settings.requireCalibration(sizeClasses);
+    try {
+      ConfigException.require(isTaskAuthorized, "no operator of roster %d has signed the task", version);
+      ConfigException.require(
+          settings.dimension() <= limit, "the task's dimension is %d, but the nodes' heaps allow %d", settings.dimension(), limit);
+      settings.requireCalibration(sizeClasses);
+      return Optional.empty();
+    } catch (ConfigException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
   }
 
   private void validate() {

@@ -49,9 +49,9 @@ public record Settings(
   private static final int MAX_BUILT_IN_OR_PATIENT_DIMENSION = 400_000_000;
 
   /** The heap of every node suffices for these, whatever the first task is. */
-  private static final int MAX_FILE_TASK_DIMENSION = 1 << 23;
+  private static final int MAX_FILE_TASK_DIMENSION = 1 << 22;
 
-  private static final int MAX_HEAP_TASK_DIMENSION = 1 << 19;
+  private static final int MAX_HEAP_TASK_DIMENSION = 1 << 17;
 
   public static final Budget DEFAULT_BUDGET = new Budget(3, 1e-6, 2160);
   public static final double DEFAULT_FLOOR_FRACTION = 2.0 / 3;
@@ -194,7 +194,8 @@ public record Settings(
     if (task.hasOwnModel()) {
       return getMaxTaskDimension();
     }
-    return hasOwnModel() ? MAX_HEAP_TASK_DIMENSION : Math.max(dimension, MAX_HEAP_TASK_DIMENSION);
+    boolean hasVectorsOnHeap = optimizer != Optimizer.AVERAGING;
+    return Math.max(hasVectorsOnHeap ? dimension : 0, MAX_HEAP_TASK_DIMENSION);
   }
 
   private boolean hasOwnModel() {

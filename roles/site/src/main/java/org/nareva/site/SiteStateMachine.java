@@ -51,7 +51,7 @@ public final class SiteStateMachine {
 
   static final Refusal TASK_REFUSAL =
       RefusedException.createRefusal(
-          Reason.POLICY_VIOLATION, "the site's policy does not join this task");
+          Reason.TASK_NOT_JOINED, "the site's policy does not join this task");
 
   static final Refusal TRIAL_PENDING_REFUSAL =
       RefusedException.createRefusal(
@@ -204,12 +204,11 @@ public final class SiteStateMachine {
     return Math.min(ledger.totalSpent(), ledger.taskSpends().computeSpend(roster));
   }
 
-  /** The first task's share in the roster only sets its allowance, as the roster's cap does. */
+  /** The roster's cap does not bind a site, but a share of it does, since other tasks count on the rest. */
   private void checkTaskShare(LedgerState ledger) {
-    long taskCap =
-        Math.min(
-            budget.getTaskCap(),
-            roster.findTask().isPresent() ? roster.getSettings().budget().getTaskCap() : cap);
+    Budget planned = roster.getSettings().budget();
+    boolean hasShare = roster.findTask().isPresent() || planned.share() < 1;
+    long taskCap = Math.min(budget.getTaskCap(), hasShare ? planned.getTaskCap() : cap);
     if (maxCost > taskCap - getTaskSpent(ledger)) {
       throw new RefusedException(
           Reason.BUDGET_EXHAUSTED,

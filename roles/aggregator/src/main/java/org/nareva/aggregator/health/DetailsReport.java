@@ -68,7 +68,7 @@ final class DetailsReport {
       refusals.forEach(
           (id, refusal) -> {
             if (tier == Tier.NATIONAL
-                || (refusal.getReason() != Reason.FAULT_SEARCH && keptIds.add(id))) {
+                || (!SiteStatus.ROUTINE_REASONS.contains(refusal.getReason()) && keptIds.add(id))) {
               result.putRefusedChildren(
                   id, refusal.toBuilder().setDetail(new Cause(refusal).detail()).build());
             }

@@ -27,8 +27,9 @@ public final class OpeningPolicy {
 
   /** Returns why training has finished. A new roster or a resume can start it again. */
   public static Optional<String> findFinishCause(GroupState state, Roster roster) {
-    TaskIndex index = Tasks.getIndex(state);
-    if (Rounds.isInProgress(state.getRound()) || state.getVersionsCount() == 0) {
+    // No majority has verified the definition in an unserved record.
+    TaskIndex index = Tasks.getServedIndex(state);
+    if (Rounds.isInProgress(state.getRound()) || index.listTasks().isEmpty()) {
       return Optional.empty();
     }
     if (index.listTasks().stream()
@@ -85,7 +86,9 @@ public final class OpeningPolicy {
       return Optional.empty();
     }
     String previousId = state.getRound().getTask().getId();
-    openings.recordOpening(previousId, openedAtNanos);
+    if (getPreviousRound(state) > 0) {
+      openings.recordOpening(previousId, openedAtNanos);
+    }
     List<TaskIndex.Entry> tasks = new ArrayList<>(Tasks.getIndex(state).listTasks());
     Collections.rotate(tasks, -1 - Iterables.indexOf(tasks, task -> task.id().equals(previousId)));
     // A round without a spec cost nothing.

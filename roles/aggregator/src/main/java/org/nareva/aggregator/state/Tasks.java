@@ -91,7 +91,7 @@ public final class Tasks {
     if (OpeningPolicy.findFinishCause(state, roster, task).isPresent()) {
       return TaskState.TASK_FINISHED;
     }
-    if (!roster.selectTask(task.definition()).isTaskAuthorized()) {
+    if (roster.selectTask(task.definition()).findTaskConflict().isPresent()) {
       return TaskState.TASK_UNAUTHORIZED;
     }
     if (!task.id().equals(Task.FIRST_ID)

@@ -1,5 +1,9 @@
 package org.nareva.aggregator.state;
 
+import java.time.Duration;
+import tools.jackson.databind.json.JsonMapper;
+import org.nareva.config.Task;
+import org.nareva.config.TaskKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -38,6 +42,13 @@ final class TestRoster {
     Settings settings = Settings.create(16, new Budget(8, 1e-6, 5), MIN_SITES, schedule);
     directory = Provisioner.create(FederationFile.createLocal(settings, regionSizes, 1, 1), path);
     roster = directory.loadNode("national-0").getRoster();
+  }
+
+  /** Signs a task of 5 rounds. */
+  Task signTask(String id, Duration period) {
+    Schedule schedule = new Schedule(period, Duration.ofMinutes(1), Duration.ofMinutes(1), null, null, 0, false);
+    Settings settings = Settings.create(16, new Budget(8, 1e-6, 5, 0.1), MIN_SITES, schedule);
+    return Task.sign(directory.loadOperator(), id, TaskKind.TRAINING, settings, JsonMapper.shared().createObjectNode(), 1);
   }
 
   /** Signs one successor for each of {@code roundCounts}, and returns the last. */

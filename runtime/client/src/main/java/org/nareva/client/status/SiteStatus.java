@@ -1,5 +1,6 @@
 package org.nareva.client.status;
 
+import java.util.Set;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import java.time.Instant;
@@ -84,7 +85,7 @@ public record SiteStatus(
         region.getRecentRoundsList().reversed().stream()
             .filter(result -> result.containsRefusedChildren(id))
             .filter(
-                result -> result.getRefusedChildrenOrThrow(id).getReason() != Reason.FAULT_SEARCH)
+                result -> !ROUTINE_REASONS.contains(result.getRefusedChildrenOrThrow(id).getReason()))
             .findFirst();
     SiteBudget reported = contact.getBudget();
     long totalSpent = Math.max(history.getTotalSpent(), reported.getTotalSpent());
@@ -144,4 +145,7 @@ public record SiteStatus(
         refused.map(RoundResult::getRound).orElse(null),
         refused.map(result -> new Cause(result.getRefusedChildrenOrThrow(id))).orElse(null));
   }
+
+  /** These show no problem of the site. */
+  public static final Set<Reason> ROUTINE_REASONS = Set.of(Reason.FAULT_SEARCH, Reason.TASK_NOT_JOINED);
 }
