@@ -201,3 +201,53 @@ Key holders now get the same options: 88 to 64 ms for a contribution, in one run
 - Relaying a chunk from its receive buffer instead of from the file: at most 5 ms.
 - One stream instead of a site's polls, and `latest` without the servlet layer: an estimated 8 and 5 ms.
 - Class-data sharing: loading classes is 1% of the profile, and start-up is not counted.
+
+## Fourth pass: the main job on one machine
+
+A contribution cost a region 100 ms in `region.json` and 520 ms in `main.json`. The guess was that each of 108 JVMs pays for its warm-up. That was a third of it.
+The rest was feedback: a saturated machine delays answers, late answers start probes, and probes saturate the machine.
+
+**Method.** The first 2 rounds of `main.json` on a shared 32-vCPU AMD EPYC virtual machine, whose other users took 15 to 35% of it. CPU times are `cpu_s`; shares are from async-profiler and `/proc/PID/task/*/schedstat`.
+These are single runs, and only the first had the 60 s period. [docs/performance.md](../docs/performance.md) has the alternating runs on an idle machine.
+
+| Code | Profiled | Rounds, s | Regions, CPU s | Their event loops, share |
+| --- | --- | --- | --- | --- |
+| `3dfdb2ab` | Every process, which inflates this row | 98.7, 53.8 | 1,512 | 40% |
+| Fewer probes and grants on the subscription (`227db673`), with the class archive, batched acceptances and the early warm-up | 6 regions | 37.1, 34.2 | 793 | 23% |
+| `21588bd8`, with later probes of a slow leader (`099d9cb0`) | 5 regions | 24.1, 34.6 | 609 | 16% |
+
+| Change | Its own gain |
+| --- | --- |
+| A dropped site of the benchmark no longer connects. gRPC dials even for a call whose deadline has passed, and the search for a standby opened a new channel after each failure: about 500 TLS handshakes a second, calculated. | Handshakes and `GetStatus` were 31% of a follower's samples. Together with the later probes, 12% remain. |
+| `ClassArchive`: one static CDS archive for all roles, from a sample round in one JVM | A region's start-up: 25.2 to 19.2 CPU s. Its first 3 rounds: 18.7 to 17.8 s, which is within the noise. Creating it took 27 s on the loaded machine. |
+| `AcceptanceBatcher`: an acceptance waits up to 1 s while other live sites are awaited. Each saved entry also saves a national entry and a call to each key holder. | Not separated in `main.json`. None where all sites deliver within a second, as on an unsaturated machine. |
+| `KernelWarmUp` runs when a replica first leads, not in its first round, and covers the fingerprint and SHA-256 | Moves about 0.3 CPU s for each region, and 2 s for the national tier, to start-up. Nothing is saved. |
+| `BatchingSslContext`, and reads of up to 256 KiB | `region.json`, both at the same time: event loops 6.3 to 5.7 s, regions 36.2 to 35.1 s |
+| A regional follower learns of a commit with the next heartbeat | Not measured; at most one call less for each entry and follower |
+| A follower's appends predict its bulk calls | Under saturation, leaders had changed their copy target 53 to 261 times in 72 regional rounds, since an untried follower counted as instant |
+| No C2 for the JDK's class loading, jars and locales at the national tier | Not measured; they were about a fifth of C2's time there |
+
+### Compiler options: no gain
+
+Six regions of 30 sites ran in one federation, each with other options, for 3 rounds. Regions with equal work differ by about 8%.
+
+| Options | Start-up, CPU s | Rounds, CPU s |
+| --- | --- | --- |
+| 4M values, C1 after 30 calls (kept) | 19.2 | 17.8 |
+| After 250; after 1,500 | 16.7; 16.0 | 21.1; 25.3 |
+| Less C1 inlining | 17.3 | 19.8 |
+| No flushing of code, and a fixed heap | 17.1 | 19.3 |
+| 16,384 values, the same options | 16.9 | 12.5 |
+| C1 without counters (`TieredStopAtLevel=1`); with invocation counters only | 16.2; 17.5 | 12.0; 12.6 |
+| C1 after 6 calls | 19.5 | 12.4 |
+| One event loop and one carrier | 16.2 | 11.9 |
+
+- JDK 25's AOT cache links no classes while an incubator module is loaded, so with the Vector API it is a plain CDS archive.
+- A leader compiles 10,000 methods at start-up and 2,700 in its first round, spread over 30 packages. Only a whole rehearsed round would warm them, and it would save no CPU time.
+
+### What remains
+
+The profile is flat. Of a region's samples in the last run, compilers take 24% and interpreted code, linking and class loading 11%. Storing, hashing, copying and adding payloads take about 25%, Raft and the state machine about 15%,
+and gRPC most of the rest. A thread wakes about 600 times for each contribution, with cold caches. The round ends with its largest region: all uploads share the cores evenly, so the benchmark kills that region's leader late, and a cold successor then needed 8 s.
+
+Not tried: subscriptions handled on the event loop (an estimated 4% of a leader), stopping Ratis's pause monitor (1%), caching the verification of the latest version (1%), and dropping a follower's pages after the fsync.

@@ -54,7 +54,7 @@ final class CopyTargets {
     for (int target = 0; target < targetCount; target++) {
       for (int other = targetCount; other < peers.size(); other++) {
         if (PeerLatency.isMuchSlower(
-            peers.get(target).estimateBulkNanos(), peers.get(other).estimateBulkNanos())) {
+            peers.get(target).estimateBulkNanos(), peers.get(other).predictBulkNanos())) {
           LOGGER.info(
               "copying payloads to {} instead of {}, which is slower or has failed",
               peers.get(other).getId(),

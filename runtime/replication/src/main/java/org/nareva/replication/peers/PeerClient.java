@@ -68,9 +68,19 @@ public final class PeerClient {
         : PeerLatency.UNAVAILABLE_NANOS;
   }
 
+  /** Returns how long a bulk call would take if this peer replaced another as their recipient. */
+  public long predictBulkNanos() {
+    return Math.max(estimateBulkNanos(), latency.predictNanos(System.nanoTime()));
+  }
+
   /** Starts a control call. The future's callbacks run on a network thread, and must not block. */
   public CompletableFuture<byte[]> startCall(PeerMethod method, byte[] request, Duration timeout) {
-    return control.startCall(method, Unpooled.wrappedBuffer(request), timeout);
+    long startNanos = System.nanoTime();
+    CompletableFuture<byte[]> reply = control.startCall(method, Unpooled.wrappedBuffer(request), timeout);
+    if (method == PeerMethod.APPEND_ENTRIES) {
+      var _ = reply.thenRun(() -> latency.recordAppend(System.nanoTime() - startNanos));
+    }
+    return reply;
   }
 
   public byte[] call(PeerMethod method, byte[] request, Duration timeout) throws IOException {

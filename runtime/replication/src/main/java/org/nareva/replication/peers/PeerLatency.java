@@ -19,8 +19,15 @@ public final class PeerLatency {
   /** A replaced peer gets no calls, so its estimate must not rule it out for ever. */
   private static final long MAX_MEAN_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
 
+  /** A chunk waits for about this many more threads and fsyncs than an append does. */
+  private static final int APPEND_FACTOR = 3;
+
+  /** A target at {@link #MAX_MEAN_NANOS} is much slower than this. */
+  private static final long MAX_PREDICTION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final Deque<Long> pendingStartNanos = new ArrayDeque<>();
   private long meanNanos;
+  private long meanAppendNanos;
   private @Nullable Long failureNanos;
 
   /** Returns whether moving to the other peer is worth sending partial copies again. */
@@ -39,6 +46,20 @@ public final class PeerLatency {
     } else {
       failureNanos = nowNanos;
     }
+  }
+
+  /** Records the duration of a Raft append or heartbeat, which every follower gets. */
+  synchronized void recordAppend(long durationNanos) {
+    meanAppendNanos += (Math.min(durationNanos, MAX_PREDICTION_NANOS) - meanAppendNanos) / 8;
+  }
+
+  /**
+   * As {@link #estimateNanos}, for a peer that gets no bulk calls now. Its appends show an overload
+   * that all replicas share, under which a move would only repeat the partial copies.
+   */
+  synchronized long predictNanos(long nowNanos) {
+    return Math.max(
+        estimateNanos(nowNanos), Math.min(APPEND_FACTOR * meanAppendNanos, MAX_PREDICTION_NANOS));
   }
 
   /**

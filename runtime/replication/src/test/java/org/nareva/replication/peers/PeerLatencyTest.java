@@ -18,7 +18,26 @@ class PeerLatencyTest {
 
   private boolean isReplacedAt(long millis) {
     long now = millis * MILLISECOND;
-    return PeerLatency.isMuchSlower(target.estimateNanos(now), other.estimateNanos(now));
+    return PeerLatency.isMuchSlower(target.estimateNanos(now), other.predictNanos(now));
+  }
+
+  @Test
+  void keepsASlowTargetWhileTheOtherFollowersAppendsAreSlowToo() {
+    IntStream.range(0, 100).forEach(_ -> recordCall(target, 400, true));
+    IntStream.range(0, 100).forEach(_ -> other.recordAppend(60 * MILLISECOND));
+    assertThat(isReplacedAt(0)).isFalse();
+
+    IntStream.range(0, 100).forEach(_ -> other.recordAppend(2 * MILLISECOND));
+
+    assertThat(isReplacedAt(0)).isTrue();
+  }
+
+  @Test
+  void replacesAVerySlowTargetHoweverSlowTheOtherFollowersAppendsAre() {
+    IntStream.range(0, 100).forEach(_ -> recordCall(target, 2000, true));
+    IntStream.range(0, 100).forEach(_ -> other.recordAppend(2000 * MILLISECOND));
+
+    assertThat(isReplacedAt(0)).isTrue();
   }
 
   @Test
