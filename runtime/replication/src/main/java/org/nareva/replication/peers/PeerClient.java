@@ -76,7 +76,8 @@ public final class PeerClient {
   /** Starts a control call. The future's callbacks run on a network thread, and must not block. */
   public CompletableFuture<byte[]> startCall(PeerMethod method, byte[] request, Duration timeout) {
     long startNanos = System.nanoTime();
-    CompletableFuture<byte[]> reply = control.startCall(method, Unpooled.wrappedBuffer(request), timeout);
+    CompletableFuture<byte[]> reply =
+        control.startCall(method, Unpooled.wrappedBuffer(request), timeout);
     if (method == PeerMethod.APPEND_ENTRIES) {
       var _ = reply.thenRun(() -> latency.recordAppend(System.nanoTime() - startNanos));
     }
