@@ -25,6 +25,7 @@ import org.nareva.model.Trainer;
 import org.nareva.model.hospital.ReadmissionTrainer;
 import org.nareva.model.patient.PatientTrainer;
 import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.RoundTask;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.records.RecordSource;
 import org.nareva.records.Snapshot;
@@ -72,6 +73,7 @@ public final class SiteNode implements AutoCloseable {
   private static final Duration INTERRUPT_INTERVAL = Duration.ofMillis(200);
 
   private final SiteContext site;
+  private final SiteTasks tasks;
   private final ModelPrefetcher prefetcher;
   private final String siteId;
   private final DirectoryLock lock;
@@ -80,11 +82,12 @@ public final class SiteNode implements AutoCloseable {
   private final Thread storageThread;
   private final Optional<Thread> watcherThread;
 
-  private SiteNode(SiteContext site, DirectoryLock lock) {
+  private SiteNode(SiteContext site, SiteProcess process, DirectoryLock lock) {
     this.site = site;
     this.siteId = site.config().getSelf().id();
     this.lock = lock;
-    prefetcher = new ModelPrefetcher(site);
+    tasks = new SiteTasks(site, process);
+    prefetcher = new ModelPrefetcher(site, tasks);
 
     supervisorThread = Thread.ofVirtual().name(siteId).unstarted(this::superviseRounds);
     storageThread = Thread.ofVirtual().name(siteId + "-storage").unstarted(site.storageMonitor());
@@ -148,6 +151,7 @@ public final class SiteNode implements AutoCloseable {
       var site =
           new SiteContext(
               config,
+              Readiness.READY,
               new PolicyMonitor(config),
               ledger,
               new SiteStorage(config, process),
@@ -165,7 +169,7 @@ public final class SiteNode implements AutoCloseable {
               upstream,
               subscription,
               listener);
-      var node = new SiteNode(site, lock);
+      var node = new SiteNode(site, process, lock);
       site.subscription().start();
       node.supervisorThread.start();
       node.storageThread.start();
@@ -189,6 +193,13 @@ public final class SiteNode implements AutoCloseable {
 
   /** As {@link #createTrainer(NodeConfig)}, on the snapshot that {@code store} provides. */
   public static Trainer createTrainer(NodeConfig config, SnapshotStore store) throws IOException {
+    return switch (config.getRoster().getTaskKind()) {
+      case TRAINING -> createModelTrainer(config, store);
+    };
+  }
+
+  private static Trainer createModelTrainer(NodeConfig config, SnapshotStore store)
+      throws IOException {
     if (config.getTrainer().isPresent()) {
       if (config.getRoster().getSettings().optimizer() == Optimizer.CALIBRATED) {
         LOGGER.warn(
@@ -202,6 +213,11 @@ public final class SiteNode implements AutoCloseable {
         .orElse(true)) {
       throw new ConfigException(
           "the federation has its own model, so " + config.getFile() + " needs a [trainer] table");
+    }
+    if (config.getRecords() instanceof RecordsConfig.Csv
+        && config.getRoster().getSettings().records() == null) {
+      throw new ConfigException(
+          "the task has no [records] table, so its rule in policy.toml needs a trainer");
     }
     int dimension = config.getRoster().getSettings().dimension();
     return switch (config.getRecords()) {
@@ -265,6 +281,7 @@ public final class SiteNode implements AutoCloseable {
   public void close() {
     stopThread(supervisorThread);
     prefetcher.stop();
+    tasks.close();
     stopThread(storageThread);
     site.trialUpload().findRunningThread().ifPresent(SiteNode::stopThread);
     site.standby().findRunningThread().ifPresent(SiteNode::stopThread);
@@ -291,7 +308,9 @@ public final class SiteNode implements AutoCloseable {
         firstRound = Math.min(firstRound, view.getRound());
         if (!SiteStateMachine.isClosed(view.getRound(), view)) {
           deletePayloads(view.getRound() - 1);
-          view = runRound(view.getRound(), firstRound);
+          RoundTask task = view.getTask();
+          view = runRound(view.getRound(), task, firstRound);
+          deleteEndedTasks(task);
         }
         closed = view;
         deletePayloads(SiteStateMachine.getLastSettledRound(closed));
@@ -311,7 +330,7 @@ public final class SiteNode implements AutoCloseable {
       try {
         SpendRecovery.reconcileLedger(site, closedRound);
         site.trialUpload().startIfPending(site);
-        site.updateCheckIn();
+        tasks.getContext(site.subscription().getView().getTask()).updateCheckIn();
       } catch (IOException | RuntimeException _) {
         // The next round's worker reports the failure.
         SiteContext.withdrawCheckIn(site.subscription());
@@ -321,9 +340,10 @@ public final class SiteNode implements AutoCloseable {
   }
 
   /** Returns a view of {@code round} that shows it closed, once its worker has ended. */
-  private RoundView runRound(long round, long firstRound) throws InterruptedException {
+  private RoundView runRound(long round, RoundTask task, long firstRound)
+      throws InterruptedException {
     prefetcher.stop();
-    var worker = new RoundWorker(site, round, firstRound);
+    var worker = new RoundWorker(tasks, task, round, firstRound);
     Thread thread = Thread.ofVirtual().name(siteId + "-round-" + round).start(worker);
     try {
       RoundView closed =
@@ -355,6 +375,16 @@ public final class SiteNode implements AutoCloseable {
     } catch (IOException | RuntimeException failure) {
       LOGGER.warn(
           "{} cannot update its ledger until the next round: {}", siteId, failure.toString());
+    }
+  }
+
+  private void deleteEndedTasks(RoundTask task) {
+    try {
+      if (task.getOpenTaskIdsCount() > 0) {
+        tasks.retainTasks(task.getOpenTaskIdsList());
+      }
+    } catch (IOException failure) {
+      LOGGER.warn("{} cannot delete the files of an ended task", siteId, failure);
     }
   }
 

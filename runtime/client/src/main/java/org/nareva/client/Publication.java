@@ -13,6 +13,7 @@ import org.nareva.documents.OperatorApprovals;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.PublishReply;
 import org.nareva.protocol.v1.PublishRequest;
+import org.nareva.protocol.v1.TaskPosition;
 import org.nareva.protocol.v1.Version;
 
 /** An operator's request to save {@code weights} as the next version. */
@@ -45,6 +46,7 @@ record Publication(
             .setOrigin(request.hasFile() ? Version.Origin.SUPPLIED : Version.Origin.REPUBLISHED)
             .setRepublishedVersion(request.getRepublishedVersion())
             .setApprovedVersion(request.getApprovedVersion())
+            .setTask(TaskPosition.newBuilder().setId(request.getTaskId()))
             .setWeights(weights);
     return request.toBuilder()
         .setApproval(OperatorApprovals.sign(operator.getIdentity(), version))

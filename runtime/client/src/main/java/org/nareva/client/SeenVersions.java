@@ -23,12 +23,6 @@ final class SeenVersions {
   /** The keys are consecutive. */
   private final NavigableMap<Long, ByteString> hashesByNumber = new TreeMap<>();
 
-  private volatile long highestNumber = -1;
-
-  long getHighestNumber() {
-    return highestNumber;
-  }
-
   /** Adds a signed version and the records that link it, or throws and changes nothing. */
   synchronized void addVersion(long number, ByteString hash, ChainSource source)
       throws IOException, InterruptedException {
@@ -49,7 +43,6 @@ final class SeenVersions {
       }
     }
     hashesByNumber.putAll(chain);
-    highestNumber = hashesByNumber.lastKey();
   }
 
   private static Map<Long, ByteString> fetchChain(

@@ -21,6 +21,7 @@ import org.nareva.config.PrivacyUnit;
 import org.nareva.config.Roster;
 import org.nareva.config.Settings;
 import org.nareva.config.SitePolicy;
+import org.nareva.config.TaskRule;
 import org.nareva.privacy.Accountant;
 import org.nareva.privacy.Budget;
 import org.nareva.privacy.Calibration;
@@ -117,11 +118,24 @@ final class PrivacyReport {
                     ? "Spent: " + ledger.get().describeSpend(status) + "."
                     : "There is no ledger here. The next line assumes that nothing was spent.",
                 status.describeForecast())
+        + policy.taskRules().stream()
+            .map(PrivacyReport::describeTaskRule)
+            .collect(Collectors.joining())
         + ledger.stream()
             .flatMap(snapshot -> snapshot.listWarnings().stream())
             .map(warning -> "- Warning: " + warning + "\n")
             .collect(Collectors.joining())
         + (status.policyConflict() == null ? "" : "- Warning: " + status.policyConflict() + ".\n");
+  }
+
+  private static String describeTaskRule(TaskRule rule) {
+    return "- Within this cap, each task `%s` that the operator signs may spend a share of %s, and read %s.\n"
+        .formatted(
+            rule.pattern(),
+            formatNumber(rule.share()),
+            rule.columns() == null || rule.trainer() != null
+                ? "any column of its export"
+                : "the columns " + Output.toSingleLine(String.join(", ", rule.columns())));
   }
 
   /** One release under the patient unit ends the hospital's guarantee for the ledger's lifetime. */

@@ -15,6 +15,7 @@ import org.nareva.aggregator.state.OpeningPolicy;
 import org.nareva.aggregator.state.RoundHistory;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.ServedVersions;
+import org.nareva.aggregator.state.Tasks;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.state.TrainerFailures;
 import org.nareva.aggregator.v1.GroupState;
@@ -89,6 +90,13 @@ public final class StatusHandlers {
     if (isMonitor && request.getIncludeDetails()) {
       StatusDetails details = DetailsReport.createDetails(replica, role, children);
       ReplicaStatus.Builder status = createStatus().toBuilder().setDetails(details);
+      if (replica.tier == Tier.NATIONAL) {
+        status
+            .clearTasks()
+            .addAllTasks(
+                Tasks.createStatuses(
+                    replica.getState(), replica.getRoster(), /* includesDetails= */ true));
+      }
       adopted
           .getMonitors()
           .forEach(
@@ -116,6 +124,8 @@ public final class StatusHandlers {
         status.setDelayCause("national disks are full or failing");
       }
 
+      status.addAllTasks(
+          Tasks.createStatuses(state, replica.getRoster(), /* includesDetails= */ false));
       status.setUnservedPaidRounds(state.getUnservedPaidRounds());
       status.putAllStandbyIds(Assignments.getStandbyIds(round));
       status.setReady(status.getReady() && replica.recovery.hasConfirmedTerm());

@@ -98,7 +98,7 @@ public final class WarmUp {
   }
 
   private void runDeltaStep(RoundSpec spec, int[] aggregate, Path directory) throws IOException {
-    Settings settings = replica.getRoster().getSettings();
+    Settings settings = spec.getRoster().getSettings();
     var base = new ModelPaths(directory.resolve("weights"), directory.resolve("state"));
     try (OutputStream weights = Files.newOutputStream(base.weights());
         OutputStream state = Files.newOutputStream(base.optimizerState())) {
@@ -112,7 +112,7 @@ public final class WarmUp {
             .applyDelta(
                 Version.getDefaultInstance(),
                 base,
-                ModelDescriptions.create(replica.getRoster(), Privacy.NOISED),
+                ModelDescriptions.create(spec.getRoster(), Privacy.NOISED),
                 new ModelPaths(directory.resolve("next-weights"), directory.resolve("next-state")),
                 directory.resolve("delta"));
   }
@@ -122,7 +122,7 @@ public final class WarmUp {
     int[] total = new int[spec.getPaddedLength()]; // The weights stay sparse, with a training copy.
     var step =
         ServerStep.createUnweighted(
-            replica.getRoster().getSettings(),
+            spec.getRoster().getSettings(),
             spec.getCalibration(),
             total,
             siteCount,

@@ -1,11 +1,13 @@
 package org.nareva.aggregator.versions;
 
 import java.util.OptionalLong;
+import org.nareva.aggregator.http.TaskVersions;
 import org.nareva.aggregator.http.VersionSource;
 import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ChainRequest;
+import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.VersionChain;
 import org.nareva.protocol.v1.VersionReply;
 import org.nareva.protocol.v1.VersionRequest;
@@ -29,7 +31,11 @@ public final class VersionHandlers {
     authorizer.requireReader();
     OptionalLong number =
         request.hasNumber() ? OptionalLong.of(request.getNumber()) : OptionalLong.empty();
-    return VersionReply.newBuilder().setVersion(versions.getVersion(number)).build();
+    SignedVersion version =
+        request.hasTaskId()
+            ? new TaskVersions(versions).getVersion(request.getTaskId(), number)
+            : versions.getVersion(number);
+    return VersionReply.newBuilder().setVersion(version).build();
   }
 
   private VersionChain getVersionChain(ChainRequest request) throws InterruptedException {
