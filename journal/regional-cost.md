@@ -221,7 +221,7 @@ These are single runs, and only the first had the 60 s period. [docs/performance
 | A dropped site of the benchmark no longer connects. gRPC dials even for a call whose deadline has passed, and the search for a standby opened a new channel after each failure: about 500 TLS handshakes a second, calculated. | Together with the later probes: a follower's event loops and handlers, 31 to 12% of its samples |
 | `ClassArchive`: one static CDS archive for all roles, from a sample round in one JVM | A region's start-up: 25.2 to 19.2 CPU s. Its first 3 rounds: 18.7 to 17.8 s, which is within the noise. Creating it took 27 s on the loaded machine. |
 | `AcceptanceBatcher`: an acceptance waits up to 1 s while other live sites are awaited. Each saved entry also saves a national entry and a call to each key holder. | Not separated in `main.json`. None where all sites deliver within a second, as on an unsaturated machine. |
-| `KernelWarmUp` runs when a replica first leads, not in its first round, and covers the fingerprint and SHA-256 | Moves about 0.3 CPU s for each region, and 2 s for the national tier, to start-up. Nothing is saved. |
+| `KernelWarmUp` runs at the start of every replica, not in a leader's first round, and covers the fingerprint and SHA-256 | Moves an estimated 0.3 CPU s of each leader to start-up, and adds as much for each follower, whose failover then needs no compilation of kernels. No CPU time is saved. |
 | `BatchingSslContext`, and reads of up to 256 KiB | `region.json`, both at the same time: event loops 6.3 to 5.7 s, regions 36.2 to 35.1 s |
 | A regional follower learns of a commit with the next heartbeat | Not measured; at most one call less for each entry and follower |
 | A follower's appends predict its bulk calls | Under saturation, leaders had changed their copy target 53 to 261 times in 72 regional rounds, since an untried follower counted as instant |

@@ -33,6 +33,7 @@ import org.nareva.aggregator.rpc.OperatorHandlers;
 import org.nareva.aggregator.serving.FileSource;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.transfers.Downloads;
+import org.nareva.aggregator.transfers.KernelWarmUp;
 import org.nareva.aggregator.transfers.RunningSum;
 import org.nareva.aggregator.transfers.UploadChunkMarshaller;
 import org.nareva.aggregator.versions.VersionHandlers;
@@ -149,5 +150,6 @@ public final class AggregatorNode implements AutoCloseable {
             : null;
     closers.push(ReadApi.start(replica.config, role.getVersionSource(), files, dashboard)::close);
     closers.push(new LeaderLoop(aggregation, adopted)::close);
+    KernelWarmUp.startOnce(replica.getRoster().getSettings().dimension());
   }
 }

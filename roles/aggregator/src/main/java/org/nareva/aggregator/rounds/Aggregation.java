@@ -11,7 +11,6 @@ import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.transfers.Downloads;
-import org.nareva.aggregator.transfers.KernelWarmUp;
 import org.nareva.aggregator.transfers.RunningSum;
 import org.nareva.aggregator.transfers.TransferHandlers;
 import org.nareva.aggregator.transfers.UploadChunkMarshaller;
@@ -53,7 +52,6 @@ public final class Aggregation {
 
   void startTerm() {
     role.setLeading(true);
-    KernelWarmUp.startOnce(replica.getRoster().getSettings().dimension());
   }
 
   /** Runs the actions that the policy requires now, and {@code extraActions}. */

@@ -12,7 +12,6 @@ import org.nareva.aggregator.serving.CachedFiles;
 import org.nareva.aggregator.state.Derivations;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tasks;
-import org.nareva.aggregator.transfers.KernelWarmUp;
 import org.nareva.aggregator.unmasking.WarmUp;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
@@ -45,7 +44,6 @@ public final class DerivationScheduler implements AutoCloseable {
     this.replica = replica;
     this.deriver = deriver;
     warmUp = new WarmUp(replica);
-    KernelWarmUp.startOnce(replica.getRoster().getSettings().dimension());
     thread = Thread.ofPlatform().daemon().name("derivation").start(this::runDerivationLoop);
   }
 
