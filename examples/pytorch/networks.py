@@ -10,48 +10,29 @@ from torch import Tensor, nn
 import nareva
 from nareva import neural
 
+# fmt: off
 CATEGORICAL = [
-    "discharge_disposition_id",
-    "age",
-    "diabetesMed",
-    "race",
-    "gender",
-    "admission_type_id",
-    "admission_source_id",
-    "payer_code",
-    "medical_specialty",
-    "A1Cresult",
-    "metformin",
-    "insulin",
-    "change",
-    "diag_1",
-    "diag_2",
-    "diag_3",
+    "discharge_disposition_id", "age", "diabetesMed", "race", "gender", "admission_type_id",
+    "admission_source_id", "payer_code", "medical_specialty", "A1Cresult", "metformin", "insulin",
+    "change", "diag_1", "diag_2", "diag_3",
 ]
 NUMERIC = [
-    "number_inpatient",
-    "number_emergency",
-    "time_in_hospital",
-    "number_diagnoses",
-    "number_outpatient",
-    "num_lab_procedures",
-    "num_procedures",
-    "num_medications",
+    "number_inpatient", "number_emergency", "time_in_hospital", "number_diagnoses",
+    "number_outpatient", "num_lab_procedures", "num_procedures", "num_medications",
 ]
+# fmt: on
 LABEL = neural.Label("readmitted", positive_values=["<30"], negative_values=["NO", ">30"])
 WIDTH = 32
 
 
 class Network(nn.Module):
-    """Maps the tensors of its encoders to the log-odds of readmission within 30 days."""
+    """Maps its encoders' tensors to the losses, or without the labels to the log-odds."""
 
     encoders: Sequence[neural.Encoder]
 
-    def compute_loss(self, *tensors: Tensor) -> Tensor:
-        *inputs, labels = tensors
-        return nn.functional.binary_cross_entropy_with_logits(
-            self(*inputs), labels, reduction="sum"
-        )
+    def __init__(self) -> None:
+        super().__init__()
+        self.output = neural.BinaryOutput()
 
 
 class Perceptron(Network):
@@ -65,10 +46,10 @@ class Perceptron(Network):
         self.normalization = neural.NumberNormalization(len(NUMERIC))
         self.head = create_head(WIDTH + len(NUMERIC), 128, 64)
 
-    def forward(self, codes: Tensor, numbers: Tensor) -> Tensor:
+    def forward(self, codes: Tensor, numbers: Tensor, labels: Tensor | None = None) -> Tensor:
         features = torch.cat([self.embedding(codes).sum(1), self.normalization(numbers)], 1)
-        log_odds: Tensor = self.head(features)
-        return log_odds[:, 0]
+        result: Tensor = self.output(self.head(features)[:, 0], labels)
+        return result
 
 
 class Transformer(Network):
@@ -95,18 +76,20 @@ class Transformer(Network):
             nn.init.zeros_(layer.weight)
             nn.init.zeros_(layer.bias)
 
-    def forward(self, categories: Tensor, diagnoses: Tensor, numbers: Tensor) -> Tensor:
+    def forward(
+        self, categories: Tensor, diagnoses: Tensor, numbers: Tensor, labels: Tensor | None = None
+    ) -> Tensor:
         codes = torch.cat([categories, diagnoses], 1)
         embedded = self.embedding(codes)
         tokens = embedded + self.positions
         context = self.encoder(tokens, src_key_padding_mask=codes == 0) - tokens
         features = torch.cat([embedded.sum(1) + context.mean(1), self.normalization(numbers)], 1)
-        log_odds: Tensor = self.head(features)
-        return log_odds[:, 0]
+        result: Tensor = self.output(self.head(features)[:, 0], labels)
+        return result
 
 
 class SmallNetwork(Network):
-    """Few enough weights for the hospital unit, which has no statistics."""
+    """Few enough weights for the hospital unit, which leaves all statistics at zero."""
 
     encoders = (neural.Categories(CATEGORICAL[:3], 200), neural.Numbers(NUMERIC[:4]), LABEL)
 
@@ -115,10 +98,11 @@ class SmallNetwork(Network):
         self.codes = nn.Embedding.from_pretrained(torch.zeros(200, 1), freeze=False)
         self.head = create_head(4)
 
-    def forward(self, codes: Tensor, numbers: Tensor) -> Tensor:
+    def forward(self, codes: Tensor, numbers: Tensor, labels: Tensor | None = None) -> Tensor:
         centered = numbers.log1p() - torch.tensor([0.3, 0.1, 1.5, 2.1])  # Public estimates.
-        log_odds: Tensor = 3 * self.codes(codes).sum(1) + self.head(centered)
-        return log_odds[:, 0]
+        log_odds = 3 * self.codes(codes).sum(1) + self.head(centered) - 2  # 12% are readmitted.
+        result: Tensor = self.output(log_odds[:, 0], labels)
+        return result
 
 
 NETWORKS = {"perceptron": Perceptron, "transformer": Transformer, "small": SmallNetwork}
@@ -129,7 +113,7 @@ def create_head(*widths: int) -> nn.Sequential:
     for input_width, output_width in zip(widths, [*widths[1:], 1], strict=True):
         layer = nn.Linear(input_width, output_width)
         nn.init.orthogonal_(layer.weight)
-        nn.init.constant_(layer.bias, -2 if output_width == 1 else 0)  # 12% are readmitted.
+        nn.init.zeros_(layer.bias)
         layers += [layer, nn.Tanh()]
     return nn.Sequential(*layers[:-1])
 

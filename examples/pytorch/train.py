@@ -16,7 +16,7 @@ def train_network(task: nareva.TrainingTask) -> dict[str, torch.Tensor]:
     optimizer = torch.optim.SGD(network.parameters(), lr=LEARNING_RATE)
     for _ in range(STEP_COUNT):
         optimizer.zero_grad()
-        loss = network.compute_loss(*tensors) / len(tensors[0])
+        loss = network(*tensors).mean()
         torch.autograd.backward(loss)
         optimizer.step()
     print(f"round {task.round}: loss {loss.item():.4f}")  # Goes to the site's own log file.

@@ -9,7 +9,7 @@ from nareva import neural
 def prepare_training(task: nareva.TrainingTask) -> neural.Training:
     network = load_network(task.weights)
     records = neural.read_records(task.records, "patient_nbr", network.encoders)
-    return neural.Training(network, records, network.compute_loss)
+    return neural.Training(network, records, compute_loss=network)
 
 
 if __name__ == "__main__":

@@ -25,22 +25,20 @@ class Network(torch.nn.Module):
         self.embedding = neural.CodeEmbedding(98, 2)
         self.normalization = neural.NumberNormalization(2)
         self.output = torch.nn.Linear(4, 1)
+        self.loss = neural.BinaryOutput()
         self.register_buffer("offset", torch.zeros(()))
         self.register_buffer("count", torch.tensor(3))
 
     def compute_loss(self, codes, numbers, labels):
         features = torch.cat([self.embedding(codes).sum(1), self.normalization(numbers)], 1)
-        log_odds = self.output(features)[:, 0] + self.offset
-        return torch.nn.functional.binary_cross_entropy_with_logits(
-            log_odds, labels, reduction="none"
-        )
+        return self.loss(self.output(features)[:, 0] + self.offset, labels=labels)
 
 
 def create_rows(count):
     random = np.random.default_rng(0)
     wards = ["rare", *random.choice(["icu", "medical"], count - 1, p=[0.1, 0.9])]
-    values = zip(wards, random.normal(7.4, 0.05, count), random.lognormal(9, 1, count), strict=True)
-    return [f"{i},{i},{ward},{ph},{cost},{i % 2}" for i, (ward, ph, cost) in enumerate(values)]
+    values = zip(wards, random.normal(7.4, 0.02, count), random.lognormal(9, 1, count), strict=True)
+    return [f"{i},{i},{ward},{ph},{cost},{i % 5 // 4}" for i, (ward, ph, cost) in enumerate(values)]
 
 
 def write_snapshot(directory, rows):
@@ -72,14 +70,16 @@ class Site:
         with safe_open(self.model, "numpy") as file:
             return file.metadata()
 
-    def collect_statistics(self, rows, phase_count, loss_scale=1):
+    def collect_statistics(self, rows, phase_count, loss_scale=1, remaining_rounds=18):
         for phase in range(phase_count):
             sums, weights = self.run_round(rows, loss_scale), load_file(self.model)
             metadata = self.read_metadata()
             for name, (first, _) in json.loads(metadata["run_plan"])["statistics"].items():
                 if first == phase:
                     weights[name] = sums[name].astype(np.float32) / CLIP_NORM
-            metadata["run_progress"] = json.dumps({"step": phase + 1, "phase_length": 1})
+            metadata["run_progress"] = json.dumps(
+                {"step": phase + 1, "phase_length": 1, "remaining_rounds": remaining_rounds}
+            )
             save_file(weights, self.model, metadata)
 
 
@@ -104,6 +104,7 @@ def test_saves_adam_and_freezes_no_statistic(site):
             "embedding.code_counts": [0, 0],
             "normalization.magnitude_counts": [0, 0],
             "normalization.score_counts": [1, 1],
+            "loss.label_counts": [0, 0],
             NORM_COUNTS: [1, 2],
         },
     }
@@ -125,6 +126,7 @@ def test_statistics_standardize_numbers_in_any_unit_and_scale_codes_by_frequency
     assert outputs.mean(0).tolist() == pytest.approx([0, 0], abs=0.1)
     assert outputs.std(0).tolist() == pytest.approx([1, 1], abs=0.2)
     assert network.normalization(torch.tensor([math.nan, 1e30])).tolist()[0] == 0
+    assert network.loss(torch.zeros(())).sigmoid().item() == pytest.approx(0.2, abs=0.001)
     rare, common, uncommon = network.embedding.scales[codes[:, 0]].unique().tolist()
     assert (rare, uncommon / common) == (0, pytest.approx(3, rel=0.1))
 
@@ -148,16 +150,26 @@ def test_one_patient_changes_any_round_by_at_most_the_clip_norm(site, phase):
 
 
 def test_sends_the_negative_gradient_whatever_the_scale_of_the_loss(site):
-    rows = [row[:-1] + "1" for row in create_rows(500)]
+    rows = create_rows(500)
     initial = site.model.read_bytes()
     biases = []
     for loss_scale in [2**-10, 2**10]:
         site.model.write_bytes(initial)
         site.collect_statistics(rows, 2, loss_scale)
-        biases.append(site.run_round(rows, loss_scale)["output.bias"].item())
+        biases.append(site.run_round(rows[4::5], loss_scale)["output.bias"].item())
 
     assert biases[0] == pytest.approx(biases[1])
-    assert biases[0] > 0.1 * CLIP_NORM * len(rows)
+    assert biases[0] > 0.1 * CLIP_NORM * len(rows[4::5])
+
+
+def test_last_round_has_a_higher_clip_norm(site):
+    rows, initial, biases = create_rows(500), site.model.read_bytes(), []
+    for remaining_rounds in [1000, 1]:
+        site.model.write_bytes(initial)
+        site.collect_statistics(rows, 2, remaining_rounds=remaining_rounds)
+        biases.append(site.run_round(rows[:1])["output.bias"].item())
+
+    assert biases[0] / biases[1] == pytest.approx(7 / 1.5)
 
 
 def test_trial_computes_the_gradient_and_requires_one(site, monkeypatch):

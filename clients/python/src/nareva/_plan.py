@@ -10,6 +10,7 @@ from typing import Any
 
 _PLAN_KEY = "run_plan"
 _PROGRESS_KEY = "run_progress"
+_INITIAL_PROGRESS = {"step": 0, "phase_length": 1, "remaining_rounds": 0}
 
 
 @dataclass(frozen=True)
@@ -34,6 +35,8 @@ class RunState:
     """What a version's metadata says about the round that trains from it."""
 
     step: int
+    completed_fraction: float
+    """From 0 in the first round of a run to 1 in the last."""
     phase: int
     statistics_phases: int
     statistics: Mapping[str, Sequence[int]]
@@ -72,11 +75,12 @@ def encode_plan(
 
 def parse_run_state(metadata: Mapping[str, str]) -> RunState:
     plan = json.loads(metadata.get(_PLAN_KEY, "{}"))
-    progress = json.loads(metadata.get(_PROGRESS_KEY, '{"step": 0, "phase_length": 1}'))
+    progress = _INITIAL_PROGRESS | json.loads(metadata.get(_PROGRESS_KEY, "{}"))
     step, phase_count = progress["step"], plan.get("statistics_phases", 0)
     configs = plan.get("round_config") or [{}]
     return RunState(
         step=step,
+        completed_fraction=step / max(step + progress["remaining_rounds"] - 1, step, 1),
         phase=min(step // progress["phase_length"], phase_count),
         statistics_phases=phase_count,
         statistics=plan.get("statistics", {}),

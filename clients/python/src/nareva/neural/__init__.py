@@ -11,10 +11,11 @@ from nareva.neural._encoders import (
     encode_csv,
     read_records,
 )
-from nareva.neural._layers import CodeEmbedding, NumberNormalization
+from nareva.neural._layers import BinaryOutput, CodeEmbedding, NumberNormalization
 from nareva.neural._trainer import Training, load_network, run_network_trainer, save_network
 
 __all__ = [
+    "BinaryOutput",
     "Categories",
     "CodeEmbedding",
     "CodeSequence",

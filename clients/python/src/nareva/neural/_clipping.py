@@ -18,7 +18,7 @@ Terms = Mapping[str, PatientTerms]
 TermFunction = Callable[[Sequence[Tensor]], Terms]
 
 _MAX_ROW_COUNT = 1024
-_BATCH_VALUE_COUNT = 2**20
+_BATCH_VALUE_COUNT = 2**21
 # In a multiple of it, no patient is in the scalar remainder of a vectorized loop.
 _MIN_BATCH_SIZE = 32
 
@@ -158,7 +158,7 @@ def _select_batch_size(terms: Terms) -> int:
     size = _BATCH_VALUE_COUNT // value_count
     if size >= _MIN_BATCH_SIZE:
         return size - size % _MIN_BATCH_SIZE
-    return _MIN_BATCH_SIZE if 4 * size >= _MIN_BATCH_SIZE else 1
+    return _MIN_BATCH_SIZE if 2 * size >= _MIN_BATCH_SIZE else 1
 
 
 @contextlib.contextmanager

@@ -40,7 +40,10 @@ _NORM_BIN_COUNT = 96
 _MIN_NORM_COUNT = 5
 # That histogram's part of a patient's squared norm in a training round.
 _NORM_COUNTS_SHARE = 0.04
-_CLIP_NORM_FACTOR = 2.5
+# A low clip norm has less noise, but biases the risks. The last rounds remove that bias.
+_FIRST_CLIP_FACTOR = 1.5
+_LAST_CLIP_FACTOR = 7.0
+_CLIP_FACTOR_EXPONENT = 4
 # Adam moves all of a unit's weights at once, so their rate falls with their number above this one.
 _FULL_RATE_INPUT_COUNT = 12
 
@@ -111,7 +114,9 @@ def sum_contributions(
     statistics_share = _NORM_COUNTS_SHARE * bool(statistic_names) if run.is_training else 1
     statistic_norm = max_norm * math.sqrt(statistics_share / max(len(statistic_names), 1))
     gradient_norm = max_norm * math.sqrt(1 - statistics_share)
-    clip_norm = _select_clip_norm(task.weights[_NORM_COUNTS]) if counts_norms else gradient_norm
+    clip_norm = gradient_norm
+    if counts_norms:
+        clip_norm = _select_clip_norm(task.weights[_NORM_COUNTS], run.completed_fraction)
     device = next(network.parameters()).device
     shapes = {name: each.shape for name, each in parameters.items()}
     shapes |= {name: torch.Size(task.weights[name].shape) for name in statistic_names}
@@ -173,8 +178,9 @@ def _record_counts(
     def record_inputs(
         name: str, phase: int, layer: StatisticsLayer, arguments: Any, options: Any
     ) -> None:
-        inputs = [*arguments, *options.values()][0]
-        bins, is_counted = (recorder.unbatch_tensor(x) for x in layer.locate_bins(inputs, phase))
+        bins, is_counted = map(
+            recorder.unbatch_tensor, layer.locate_bins(phase, *arguments, **options)
+        )
         size = layer.get_buffer(layer.statistic_names[phase]).numel()
         counts.setdefault(name, PatientTerms(torch.Size([size, 1]))).products.append(
             Products(bins.reshape(len(bins), -1), is_counted.reshape(len(bins), -1, 1).double())
@@ -194,7 +200,7 @@ def _count_norms(norms: Tensor) -> PatientTerms:
     return PatientTerms(torch.Size([_NORM_BIN_COUNT, 1]), [products])
 
 
-def _select_clip_norm(noisy_counts: np.ndarray[Any, Any]) -> float:
+def _select_clip_norm(noisy_counts: np.ndarray[Any, Any], completed_fraction: float) -> float:
     """Return a multiple of the norm-weighted mean norm.
 
     Unlike a quantile, that mean is near the norm of the rarer outcome's gradient at any outcome
@@ -203,4 +209,7 @@ def _select_clip_norm(noisy_counts: np.ndarray[Any, Any]) -> float:
     counts = np.where(noisy_counts > _MIN_NORM_COUNT, noisy_counts, 0)
     positions = np.arange(_NORM_BIN_COUNT) + 0.5 - _NORM_BIN_COUNT / 2
     norms = 2 ** (positions / _NORM_BINS_PER_OCTAVE)
-    return _CLIP_NORM_FACTOR * (float(counts @ norms**2 / (counts @ norms)) if counts.any() else 1)
+    growth = (_LAST_CLIP_FACTOR - _FIRST_CLIP_FACTOR) * completed_fraction**_CLIP_FACTOR_EXPONENT
+    return (_FIRST_CLIP_FACTOR + growth) * (
+        float(counts @ norms**2 / (counts @ norms)) if counts.any() else 1
+    )

@@ -3,6 +3,7 @@ package org.nareva.tensors;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -60,15 +61,16 @@ public record RunPlan(
    *
    * @param step the number of server steps since the supplied model
    * @param phaseLength the number of steps in each statistics phase
+   * @param remainingRounds that the budget and max_rounds allow after that step
    */
-  public record Progress(long step, long phaseLength) {
+  public record Progress(long step, long phaseLength, long remainingRounds) {
     public static Optional<Progress> find(TensorInfo model) throws InvalidTensorFileException {
       return parseEntry(model, PROGRESS_KEY, Progress.class);
     }
 
     public TensorInfo attachTo(TensorInfo model) {
       Map<String, String> metadata = new HashMap<>(model.metadata());
-      metadata.put(PROGRESS_KEY, "{\"step\":" + step + ",\"phase_length\":" + phaseLength + "}");
+      metadata.put(PROGRESS_KEY, String.format(Locale.ROOT, "{\"step\":%d,\"phase_length\":%d,\"remaining_rounds\":%d}", step, phaseLength, remainingRounds));
       return TensorInfo.of(model.layout(), metadata);
     }
   }

@@ -114,8 +114,8 @@ final class PlannedStep {
       return Optional.empty();
     }
     long phaseLength = Math.max(1, Math.round(PHASE_FRACTION * (round.remainingRounds() + 1)));
-    Progress last = Progress.find(previous).orElse(new Progress(0, phaseLength));
-    var next = new Progress(last.step() + 1, last.phaseLength());
+    Progress last = Progress.find(previous).orElse(new Progress(0, phaseLength, 0));
+    var next = new Progress(last.step() + 1, last.phaseLength(), round.remainingRounds());
     return Optional.of(new PlannedStep(plan.get(), previous.layout(), next, round));
   }
 

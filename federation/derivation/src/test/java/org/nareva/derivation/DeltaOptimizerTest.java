@@ -202,7 +202,7 @@ class DeltaOptimizerTest {
           .isEqualTo(version.getWeights());
     }
     assertThat(RunPlan.Progress.find(Safetensors.readFloats(getPaths(number).weights())))
-        .contains(new RunPlan.Progress(6, 2));
+        .contains(new RunPlan.Progress(6, 2, 34));
   }
 
   @ParameterizedTest

@@ -103,7 +103,7 @@ class DeltaVersionsTest {
         downloadWeights(reader, federation.getVersion(4));
       }
       assertThat(RunPlan.Progress.find(TensorFile.readInfo(directory.resolve("weights"))))
-          .contains(new RunPlan.Progress(3, 1));
+          .contains(new RunPlan.Progress(3, 1, 1));
       assertThat(federation.getVersion(4).getOptimizerState().getSize())
           .isGreaterThan(5L * InProcessFederation.DIMENSION);
       assertAuditPasses(federation);
