@@ -41,9 +41,9 @@ def create_rows(count):
     return [f"{i},{i},{ward},{ph},{cost},{i % 5 // 4}" for i, (ward, ph, cost) in enumerate(values)]
 
 
-def write_snapshot(directory, rows):
-    columns = {"mrn": "patient_id", "ph": "number", "cost": "number"}
-    manifest = {"format": 1, "path": "records.csv", "columns": columns}
+def write_snapshot(directory, rows, dialect="CSV, decimal point"):
+    columns = {"mrn": "patient_id", "ph": "number", "cost": "text"}
+    manifest = {"format": 1, "path": "records.csv", "columns": columns, "dialect": dialect}
     (directory / "manifest.json").write_text(json.dumps(manifest))
     (directory / "records.csv").write_text(
         "\n".join(["nareva_patient,mrn,ward,ph,cost,died", *rows])
@@ -211,6 +211,7 @@ def test_encoders_ignore_case_and_spaces_and_pad_sequences(tmp_path):
     np.testing.assert_equal([numbers[:, 0].numpy(), labels.numpy()], [[7, np.nan], [1, np.nan]])
 
 
-def test_refuses_numbers_that_the_import_did_not_normalize(tmp_path):
-    with pytest.raises(ValueError, match="'ward' .* was not imported as a number"):
-        neural.read_records(write_snapshot(tmp_path, []), "mrn", [neural.Numbers(["ward"])])
+def test_refuses_decimal_commas_that_the_import_did_not_convert(tmp_path):
+    table = write_snapshot(tmp_path, [], "CSV, decimal comma")
+    with pytest.raises(ValueError, match="columns.cost.type = 'number'"):
+        neural.read_records(table, "mrn", ENCODERS)

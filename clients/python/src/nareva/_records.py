@@ -56,11 +56,12 @@ def _require_snapshot(table: Path, id_column: str, number_columns: Sequence[str]
     if _normalize_name(id_column) not in map(_normalize_name, id_columns):
         raise ValueError(f"the patient id of {table} is in {id_columns}, not in {id_column!r}")
     kinds = {_normalize_name(name): kind for name, kind in manifest["columns"].items()}
+    has_decimal_comma = "decimal comma" in manifest.get("dialect", "")
     for name in number_columns:
-        if kinds.get(_normalize_name(name)) != "number":
+        if has_decimal_comma and kinds.get(_normalize_name(name)) != "number":
             raise ValueError(
-                f"column {name!r} of {table} was not imported as a number; add it to"
-                " records.numeric in the federation file, or set its type in records.toml"
+                f"the export of {table} has decimal commas; set columns.{name}.type = 'number' in"
+                " the site's records.toml, and run 'nareva records import'"
             )
 
 

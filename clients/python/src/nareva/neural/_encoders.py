@@ -112,7 +112,7 @@ def read_records(
 ) -> PatientRecords:
     """Return one tensor for each of encoders from the snapshot's table at path, task.records.
 
-    The import must have typed the columns of Numbers, which makes their spelling uniform.
+    If the export has decimal commas, the import must have typed the columns of Numbers.
     """
     if path is None:
         raise ValueError("the site has no records.csv setting")
