@@ -32,29 +32,33 @@ def read_rows(archive_path: Path) -> list[Row]:
     return rows
 
 
-def select_files(patient_id: str) -> list[str]:
+def select_files(patient_id: str, site_ids: list[str]) -> list[str]:
     """Return the names of the files that receive all encounters of patient_id."""
     digest = int.from_bytes(hashlib.sha256(patient_id.encode()).digest(), "big")
     quotient, percentile = divmod(digest, 100)
     if percentile < HELD_OUT_PERCENT:
         return ["held-out"]
-    return ["pooled", SITE_IDS[quotient % len(SITE_IDS)]]
+    return ["pooled", site_ids[quotient % len(site_ids)]]
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("archive", type=Path, help="the zip file from the UCI repository")
     parser.add_argument("output_directory", type=Path)
+    parser.add_argument(
+        "--regions", type=int, choices=range(1, len(REGIONS) + 1), default=len(REGIONS)
+    )
     arguments = parser.parse_args()
+    site_ids = SITE_IDS[: SITES_PER_REGION * arguments.regions]
     try:
         header, *rows = read_rows(arguments.archive)
     except (OSError, ValueError, zipfile.BadZipFile) as error:
         sys.exit(f"{arguments.archive}: {error}")
 
     patient_index = header.index(PATIENT_COLUMN)
-    rows_by_file: dict[str, list[Row]] = {name: [] for name in ["pooled", "held-out", *SITE_IDS]}
+    rows_by_file: dict[str, list[Row]] = {name: [] for name in ["pooled", "held-out", *site_ids]}
     for row in rows:
-        for name in select_files(row[patient_index]):
+        for name in select_files(row[patient_index], site_ids):
             rows_by_file[name].append(row)
 
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
@@ -63,7 +67,7 @@ def main() -> None:
         with path.open("w", encoding="utf-8", newline="") as output:
             csv.writer(output).writerows([header, *file_rows])
     print(
-        f"{len(rows_by_file['pooled'])} encounters at {len(SITE_IDS)} sites, "
+        f"{len(rows_by_file['pooled'])} encounters at {len(site_ids)} sites, "
         f"{len(rows_by_file['held-out'])} held out, in {arguments.output_directory}"
     )
 

@@ -12,7 +12,9 @@ LEARNING_RATE = 0.3
 
 def train_network(task: nareva.TrainingTask) -> dict[str, torch.Tensor]:
     network = load_network(task.weights)
-    tensors = neural.read_records(task.records, "patient_nbr", network.encoders).tensors
+    if task.records is None:
+        raise ValueError("the site has no records.csv setting")
+    tensors = neural.encode_csv(task.records, network.encoders)
     optimizer = torch.optim.SGD(network.parameters(), lr=LEARNING_RATE)
     for _ in range(STEP_COUNT):
         optimizer.zero_grad()

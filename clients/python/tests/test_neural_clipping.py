@@ -34,7 +34,9 @@ class TiedTransformer(nn.Module):
         super().__init__()
         self.embedding = nn.Embedding(VOCABULARY_SIZE, WIDTH)
         self.positions = nn.Parameter(torch.randn(LENGTH, WIDTH))
-        self.encoder = nn.TransformerEncoderLayer(WIDTH, 2, 16, batch_first=True)
+        self.encoder = nn.TransformerEncoder(
+            nn.TransformerEncoderLayer(WIDTH, 2, 16, batch_first=True), 1
+        )
         self.head = nn.Linear(WIDTH, VOCABULARY_SIZE)
         self.head.weight = self.embedding.weight
 
@@ -202,6 +204,8 @@ def add_call_count(layer, numbers):
         (lambda: Function(add_call_count), "keep no state"),
         (lambda: Function(lambda f, x: f.linear(x) if x.sum() else x), "compute_patient_updates"),
         (lambda: Function(lambda f, x: f.linear(x + torch.randn(3))), "random numbers"),
+        (lambda: Function(lambda f, x: f.linear(x.view(3))), "two rows of zeros"),
+        (lambda: Function(lambda _, x: functional.embedding_bag(x.long(), x)), "use Embedding"),
         (lambda: Function(lambda f, x: x), "depends on no parameter"),
         (lambda: torch.jit.trace(nn.Linear(3, 1), torch.zeros(1, 3)), "TorchScript"),
     ],

@@ -15,7 +15,7 @@ from nareva.patients import MAX_PATIENT_COUNT
 
 LossFunction = Callable[..., Tensor]
 Terms = Mapping[str, PatientTerms]
-TermFunction = Callable[[Sequence[Tensor]], Terms]
+TermFunction = Callable[[BatchRecorder, Sequence[Tensor]], Terms]
 
 _MAX_ROW_COUNT = 1024
 _BATCH_VALUE_COUNT = 2**21
@@ -35,11 +35,10 @@ def sum_clipped_gradients(
     parameters = prepare_network(network, records, compute_loss)
     sums = {name: torch.zeros_like(each, dtype=torch.float64) for name, each in parameters.items()}
 
-    def compute_terms(batch: Sequence[Tensor]) -> Terms:
-        recorder = BatchRecorder(parameters)
+    def compute_terms(recorder: BatchRecorder, batch: Sequence[Tensor]) -> Terms:
         return recorder.compute_terms(recorder.compute_losses(compute_loss, batch))
 
-    for terms, is_real in iterate_batches(network, records, compute_terms):
+    for terms, is_real in iterate_batches(parameters, records, compute_terms):
         add_clipped(sums, terms, is_real, clip_norm, clip_norm)
     return sums
 
@@ -74,15 +73,17 @@ def prepare_network(
     }
     if not parameters:
         raise ValueError("the network has no parameter with requires_grad")
-    batch = _create_blank_batch(network, records, row_count=1)
+    device = next(iter(parameters.values())).device
+    batches = [_create_blank_batch(records, row_count, device) for row_count in (1, 2, 1)]
     try:
-        first, second = (
-            BatchRecorder(parameters).compute_losses(compute_loss, batch) for _ in range(2)
+        first, _, second = (
+            BatchRecorder(parameters).compute_losses(compute_loss, batch) for batch in batches
         )
     except RuntimeError as error:
         raise ValueError(
-            "compute_loss failed under torch.vmap for a row of zeros, as shown above. A function"
-            " that branches on values or draws random numbers needs nareva.compute_patient_updates"
+            "compute_loss failed under torch.vmap for one or two rows of zeros, as shown above."
+            " A function that branches on values, draws random numbers or has a recurrent layer"
+            " needs nareva.compute_patient_updates"
         ) from error
     if not torch.equal(first.nan_to_num(), second.nan_to_num()):
         raise PatientMixingError("two calls of compute_loss differ; keep no state between calls")
@@ -99,7 +100,7 @@ def prepare_network(
 
 
 def iterate_batches(
-    network: torch.nn.Module, records: PatientRecords, compute_terms: TermFunction
+    parameters: Mapping[str, Tensor], records: PatientRecords, compute_terms: TermFunction
 ) -> Iterator[tuple[Terms, Tensor]]:
     """Yield each batch's terms, and which of its patients are not padding.
 
@@ -112,11 +113,12 @@ def iterate_batches(
     order = records.patient_ids.argsort(stable=True)
     starts = row_counts.cumsum(0) - row_counts
     row_counts = row_counts.clamp_max(_MAX_ROW_COUNT)
-    device = next(network.parameters()).device
+    device = next(iter(parameters.values())).device
 
     def compute_batch(rows: Tensor, size: int) -> Iterator[tuple[Terms, Tensor]]:
         padded = torch.cat([rows, rows[:1].expand(size - len(rows), -1)])
-        terms = _try_terms(compute_terms, [each[padded].to(device) for each in records.tensors])
+        batch = [each[padded].to(device) for each in records.tensors]
+        terms = _try_terms(compute_terms, BatchRecorder(parameters), batch)
         if terms is not None:
             yield terms, torch.arange(size, device=device) < len(rows)
         elif len(rows) > 1:
@@ -127,16 +129,20 @@ def iterate_batches(
 
     with _use_one_thread():
         for row_count in row_counts.unique().tolist():
-            blank = _try_terms(compute_terms, _create_blank_batch(network, records, row_count))
-            size = _select_batch_size(blank) if blank else 1
+            recorder = BatchRecorder(parameters)
+            blank = _create_blank_batch(records, row_count, device)
+            terms = _try_terms(compute_terms, recorder, blank)
+            size = 1 if terms is None else _select_batch_size(terms, recorder.value_count)
             offsets = starts[row_counts == row_count, None] + torch.arange(row_count)
             for rows in order[offsets].split(size):
                 yield from compute_batch(rows, size)
 
 
-def _try_terms(compute_terms: TermFunction, batch: Sequence[Tensor]) -> Terms | None:
+def _try_terms(
+    compute_terms: TermFunction, recorder: BatchRecorder, batch: Sequence[Tensor]
+) -> Terms | None:
     try:
-        return compute_terms(batch)
+        return compute_terms(recorder, batch)
     except (PatientMixingError, MemoryError, torch.OutOfMemoryError):
         raise
     except Exception:  # noqa: BLE001 - No patient may decide whether the site takes part.
@@ -145,16 +151,17 @@ def _try_terms(compute_terms: TermFunction, batch: Sequence[Tensor]) -> Terms | 
 
 
 def _create_blank_batch(
-    network: torch.nn.Module, records: PatientRecords, row_count: int
+    records: PatientRecords, row_count: int, device: torch.device
 ) -> list[Tensor]:
-    device = next(network.parameters()).device
     return [
         each.new_zeros(1, row_count, *each.shape[1:], device=device) for each in records.tensors
     ]
 
 
-def _select_batch_size(terms: Terms) -> int:
-    value_count = max(sum(each.count_values() for each in terms.values()), 512)
+def _select_batch_size(terms: Terms, activation_count: int) -> int:
+    value_count = max(
+        sum(each.count_values() for each in terms.values()), activation_count // 8, 512
+    )
     size = _BATCH_VALUE_COUNT // value_count
     if size >= _MIN_BATCH_SIZE:
         return size - size % _MIN_BATCH_SIZE

@@ -5,7 +5,8 @@ combine two patients. A linear layer or an embedding is recorded as its input an
 gradient. For any other use of a parameter, each patient gets a view with its own gradient.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+import contextlib
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 import torch
@@ -47,6 +48,8 @@ class BatchRecorder(torch.overrides.TorchFunctionMode):
 
     def __init__(self, parameters: Mapping[str, Tensor]) -> None:
         super().__init__()
+        self.value_count = 0
+        """The size of one patient's inputs and of all operations' results."""
         self._parameters = parameters
         self._names = {id(parameter): name for name, parameter in parameters.items()}
         self._identity = object()
@@ -65,8 +68,7 @@ class BatchRecorder(torch.overrides.TorchFunctionMode):
             with self:
                 return compute_loss(*rows).sum()
 
-        # The fused attention kernels have no batching rule.
-        with torch.enable_grad(), sdpa_kernel(SDPBackend.MATH):
+        with torch.enable_grad(), _use_plain_attention():
             losses: Tensor = torch.vmap(compute_recorded_loss)(*batch)
         return losses
 
@@ -106,6 +108,8 @@ class BatchRecorder(torch.overrides.TorchFunctionMode):
             result = self._apply_linear(*arguments, **options)
         elif function is functional.embedding:
             result = self._apply_embedding(*arguments, **options)
+        elif function is functional.embedding_bag:
+            raise ValueError("EmbeddingBag is not supported; use Embedding, and sum its result")
         elif function is functional.batch_norm and options["training"]:
             raise PatientMixingError("batch_norm with training=True mixes patients; use layer_norm")
         else:
@@ -194,6 +198,7 @@ class BatchRecorder(torch.overrides.TorchFunctionMode):
     def _claim_tensor(self, tensor: Tensor) -> Tensor:
         if torch.func.debug_unwrap(tensor, recurse=False) is not tensor:
             setattr(tensor, _OWNER_ATTRIBUTE, self._identity)
+            self.value_count += tensor.numel()
         return tensor
 
     def _require_current(self, tensor: Tensor) -> Tensor:
@@ -203,6 +208,18 @@ class BatchRecorder(torch.overrides.TorchFunctionMode):
                 " patients; keep no state between calls"
             )
         return tensor
+
+
+@contextlib.contextmanager
+def _use_plain_attention() -> Iterator[None]:
+    """The fused kernels have no batching rule."""
+    was_enabled = torch.backends.mha.get_fastpath_enabled()
+    torch.backends.mha.set_fastpath_enabled(False)
+    try:
+        with sdpa_kernel(SDPBackend.MATH):
+            yield
+    finally:
+        torch.backends.mha.set_fastpath_enabled(was_enabled)
 
 
 def _map_tensors(function: Callable[[Tensor], Tensor], value: Any) -> Any:

@@ -122,14 +122,13 @@ def sum_contributions(
     shapes |= {name: torch.Size(task.weights[name].shape) for name in statistic_names}
     sums = {name: torch.zeros(shapes[name], dtype=torch.float64, device=device) for name in shapes}
 
-    def compute_terms(batch: Sequence[Tensor]) -> Terms:
-        recorder = BatchRecorder(parameters)
+    def compute_terms(recorder: BatchRecorder, batch: Sequence[Tensor]) -> Terms:
         with _record_counts(recorder, statistics) as counts:
             losses = recorder.compute_losses(compute_loss, batch)
         needs_gradient = run.is_training or counts_norms
         return counts | recorder.compute_terms(losses if needs_gradient else losses.detach())
 
-    for terms, is_real in iterate_batches(network, records, compute_terms):
+    for terms, is_real in iterate_batches(parameters, records, compute_terms):
         gradients = {name: each for name, each in terms.items() if name in parameters}
         norms = add_clipped(sums, gradients, is_real, clip_norm, -gradient_norm)
         counts = {name: each for name, each in terms.items() if name not in parameters}
