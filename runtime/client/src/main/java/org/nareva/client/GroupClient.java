@@ -15,7 +15,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -32,8 +31,6 @@ import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainRequest;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.DownloadRequest;
-import org.nareva.protocol.v1.Grant;
-import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.HeaderBatch;
 import org.nareva.protocol.v1.HeaderBatchReply;
 import org.nareva.protocol.v1.Offer;
@@ -149,29 +146,6 @@ public final class GroupClient implements Upstream {
   /** Returns once the national leader has offered {@code batch} to the key holders. */
   public void forwardShares(ShareBatch batch) throws InterruptedException {
     callLeader(AggregatorGrpc.getForwardSharesMethod(), batch, Operation.NO_TIMEOUT);
-  }
-
-  @Override
-  public long requestGrant(GrantRequest request) throws InterruptedException {
-    return createOperation("RequestGrant", Operation.NO_TIMEOUT)
-        .callLeader(
-            target -> {
-              long sentAtNanos = System.nanoTime();
-              Grant grant =
-                  ReplicaCall.callUnary(
-                      target, AggregatorGrpc.getRequestGrantMethod(), request, UNARY_TIMEOUT);
-              long expiryNanos =
-                  sentAtNanos
-                      + TimeUnit.MILLISECONDS.toNanos(
-                          Math.clamp(grant.getValidityMillis(), 0, UNARY_TIMEOUT.toMillis()));
-              if (System.nanoTime() - expiryNanos >= 0) {
-                var late =
-                    Refusals.toStatusException(
-                        new RefusedException(Reason.BUSY, "the grant expired before its arrival"));
-                throw late.getStatus().asException(late.getTrailers());
-              }
-              return expiryNanos;
-            });
   }
 
   @Override

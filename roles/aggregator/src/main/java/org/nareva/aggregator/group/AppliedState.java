@@ -2,7 +2,6 @@ package org.nareva.aggregator.group;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -48,7 +47,7 @@ public final class AppliedState implements ReplicatedState {
   /** Raised by every command and leadership change. */
   public final Signal stateChanged = new Signal();
 
-  /** Raised only when the round, its phase, the rosters or the leadership changes. */
+  /** Raised only when the round, its phase, the rosters, the served head or the leader changes. */
   public final Signal viewChanged = new Signal();
 
   /** The input files that this leader has stored for the version that it is about to commit. */
@@ -65,6 +64,7 @@ public final class AppliedState implements ReplicatedState {
   private volatile Supplier<byte[]> attachmentSource = () -> new byte[0];
   private volatile Consumer<byte[]> attachmentSink = _ -> {};
   private volatile boolean hasConfirmedTerm;
+  private volatile long appliedAtNanos = System.nanoTime();
   private final Object timesLock = new Object();
   private volatile TimedState current = new TimedState(GroupTransitions.INITIAL_STATE, 0, 0);
 
@@ -81,6 +81,11 @@ public final class AppliedState implements ReplicatedState {
 
   public TimedState getCurrent() {
     return current;
+  }
+
+  /** Returns the {@link System#nanoTime} at which this replica applied its last entry. */
+  public long getAppliedAtNanos() {
+    return appliedAtNanos;
   }
 
   /** Adopts a leader's times where they are earlier, if this replica is in that round and phase. */
@@ -109,6 +114,7 @@ public final class AppliedState implements ReplicatedState {
 
   @Override
   public byte[] apply(byte[] bytes) {
+    appliedAtNanos = System.nanoTime();
     try (var _ = work.startOperation(bytes.length)) {
       ByteString entry = ByteString.copyFrom(bytes);
       Command command = Rounds.parseCommitted(Command.parser(), entry);
@@ -274,8 +280,8 @@ public final class AppliedState implements ReplicatedState {
 
   /** National followers derive and sign what they apply. Nothing waits for a regional one. */
   @Override
-  public Duration getCommitNoticeInterval() {
-    return tier == Tier.NATIONAL ? Duration.ZERO : Duration.ofMillis(100);
+  public boolean announcesCommits() {
+    return tier == Tier.NATIONAL;
   }
 
   private void publishState(GroupState next) {
@@ -296,6 +302,7 @@ public final class AppliedState implements ReplicatedState {
     stateChanged.raise();
     if (newPhase
         || next.getRostersCount() != knownRosterCount
+        || !next.getRecovery().getServed().equals(previous.state().getRecovery().getServed())
         || !listPhases(next).equals(listPhases(previous.state()))) {
       viewChanged.raise();
     }

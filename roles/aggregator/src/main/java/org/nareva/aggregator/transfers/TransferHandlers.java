@@ -37,8 +37,8 @@ public final class TransferHandlers {
     this.replica = replica;
     this.authorizer = authorizer;
     this.children = children;
-    validator = new UploadValidator(replica, role);
-    uploads = new Uploads(replica, validator, children::recordActivity);
+    validator = new UploadValidator(replica, role, children);
+    uploads = new Uploads(replica, validator, children::recordUpload);
     this.downloads = downloads;
   }
 

@@ -2,27 +2,34 @@ package org.nareva.aggregator.unmasking;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.v1.GroupState;
-import org.nareva.aggregator.versions.VersionDeriver;
+import org.nareva.config.Settings;
+import org.nareva.derivation.DeltaOptimizer.ModelPaths;
+import org.nareva.derivation.ModelDescriptions;
 import org.nareva.derivation.ServerStep;
+import org.nareva.derivation.SuppliedModel;
 import org.nareva.documents.PackedAggregate;
-import org.nareva.documents.PayloadKind;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.Unmasking;
-import org.nareva.masking.Mask;
-import org.nareva.masking.Packing;
 import org.nareva.masking.Segment;
-import org.nareva.masking.Vectors;
+import org.nareva.model.ModelDescription.Privacy;
+import org.nareva.model.ModelFile;
 import org.nareva.model.copies.TrainingCopy;
+import org.nareva.privacy.Calibration;
+import org.nareva.protocol.v1.Version;
+import org.nareva.storage.DurableFiles;
+import org.nareva.tensors.ChunkedInts;
 import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.IntSource;
+import org.nareva.tensors.RiceFile;
 import org.nareva.tensors.Safetensors;
-import org.nareva.tensors.ScratchInts;
 
 /**
  * Runs the loops that follow a seal once on random values, while the leader waits for uploads.
@@ -31,10 +38,6 @@ import org.nareva.tensors.ScratchInts;
 public final class WarmUp {
   private static final int MAX_VALUE_COUNT = 4 * Segment.LENGTH;
 
-  private interface Loops {
-    void run(RoundSpec spec) throws Exception;
-  }
-
   private final LocalReplica replica;
   private final AtomicBoolean started = new AtomicBoolean();
 
@@ -42,67 +45,76 @@ public final class WarmUp {
     this.replica = replica;
   }
 
-  /** Returns at once. Only the first call in a round that has a spec has an effect. */
-  public void startOnce() {
-    startThread(WarmUp::runSummation);
-  }
-
   /**
-   * Also unmasks, and runs a server step, which overwrites any result of {@code optimizerState}.
+   * Returns at once. Only the first call in a round that has a spec has an effect. Its server step
+   * overwrites any result of {@code optimizerState}.
    */
   public void startOnce(@Nullable Callable<FloatTensors> optimizerState) {
-    startThread(
-        spec -> {
-          runSummation(spec);
-          runUnmasking(spec);
-          if (optimizerState != null) {
-            runServerStep(spec, optimizerState.call());
-          }
-        });
-  }
-
-  private void startThread(Loops loops) {
     GroupState state = replica.getState();
     if (!state.getRound().getSpec().isEmpty() && started.compareAndSet(false, true)) {
       // A virtual thread is not preempted, and would hold one of few carriers.
-      Thread.ofPlatform().daemon().name("warm-up").start(() -> runLoops(state, loops));
+      Thread.ofPlatform().daemon().name("warm-up").start(() -> runLoops(state, optimizerState));
     }
   }
 
-  private void runLoops(GroupState state, Loops loops) {
+  private void runLoops(GroupState state, @Nullable Callable<FloatTensors> optimizerState) {
     try {
-      loops.run(replica.getSpec(state.getRound().getSpec()));
+      RoundSpec spec = replica.getSpec(state.getRound().getSpec());
+      if (spec.getPaddedLength() > Segment.LENGTH) {
+        runFilePasses(spec, /* hasDelta= */ optimizerState == null);
+      }
+      if (optimizerState != null) {
+        runServerStep(spec, optimizerState.call());
+      }
     } catch (Exception _) {
       // The round's own steps fail with the same cause, and report it.
     }
   }
 
-  private static void runSummation(RoundSpec spec) {
-    int length = Mask.GROUP_LENGTH;
-    int[] sum = sampleResidues(spec, length);
-    int[] values = new int[length];
-    Packing packing = spec.createPacking(PayloadKind.SUMMARY);
-    ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(packing.getPackedSize(length)));
-    for (int offset = 0;
-        offset < Math.min(MAX_VALUE_COUNT, spec.getPaddedLength());
-        offset += length) {
-      packing.pack(sum, 0, length, buffer.clear());
-      packing.unpack(buffer.flip(), values, 0, length);
-      Vectors.add(spec.getModulus(), sum, 0, values, 0, length);
+  private void runFilePasses(RoundSpec spec, boolean hasDelta) throws IOException {
+    Path directory = replica.config.getDataDirectory().resolve("cache/warm-up");
+    try {
+      IntSource aggregate = runUnmasking(spec, Files.createDirectories(directory));
+      Safetensors.writeInts(OutputStream.nullOutputStream(), "aggregate", aggregate);
+      if (hasDelta) {
+        runDeltaStep(spec, aggregate.toArray(), directory);
+      }
+    } finally {
+      DurableFiles.deleteRecursively(directory);
     }
   }
 
-  private void runUnmasking(RoundSpec spec) throws IOException {
-    int length = Math.min(MAX_VALUE_COUNT, spec.getPaddedLength());
-    try (var values = new ScratchInts(VersionDeriver.getScratchDirectory(replica), length)) {
-      int[] residues = sampleResidues(spec, Segment.CHUNK_LENGTH);
-      for (int start = 0; start < length; start += residues.length) {
-        values.write(start, residues, 0, Math.min(residues.length, length - start));
-      }
-      Unmasking.warmUp(values, spec);
-      PackedAggregate.write(OutputStream.nullOutputStream(), spec, values);
-      Safetensors.writeInts(OutputStream.nullOutputStream(), "aggregate", values);
+  private static IntSource runUnmasking(RoundSpec spec, Path directory) throws IOException {
+    int[] residues = sampleResidues(spec, Segment.CHUNK_LENGTH);
+    var total =
+        new ChunkedInts(
+            Math.min(MAX_VALUE_COUNT, spec.getPaddedLength()),
+            (_, target, offset, count) -> System.arraycopy(residues, 0, target, offset, count));
+    Path file = directory.resolve("aggregate");
+    try (OutputStream output = Files.newOutputStream(file)) {
+      Unmasking.warmUp(total, spec, values -> PackedAggregate.write(output, spec, values));
     }
+    return RiceFile.scanFile(file, total.length()).openValues(file);
+  }
+
+  private void runDeltaStep(RoundSpec spec, int[] aggregate, Path directory) throws IOException {
+    Settings settings = replica.getRoster().getSettings();
+    var base = new ModelPaths(directory.resolve("weights"), directory.resolve("state"));
+    try (OutputStream weights = Files.newOutputStream(base.weights());
+        OutputStream state = Files.newOutputStream(base.optimizerState())) {
+      ModelFile.write(weights, new float[Math.min(settings.dimension(), aggregate.length)]);
+      SuppliedModel.writeEmptyState(state);
+    }
+    Calibration calibration = spec.getCalibration();
+    var _ =
+        ServerStep.createUnweighted(
+                settings, calibration, aggregate, calibration.floor(), /* remainingRounds= */ 0)
+            .applyDelta(
+                Version.getDefaultInstance(),
+                base,
+                ModelDescriptions.create(replica.getRoster(), Privacy.NOISED),
+                new ModelPaths(directory.resolve("next-weights"), directory.resolve("next-state")),
+                directory.resolve("delta"));
   }
 
   private void runServerStep(RoundSpec spec, FloatTensors previousState) throws IOException {

@@ -75,7 +75,6 @@ final class FollowerAppender extends LogAppenderBase {
   private @Nullable Call append;
   private @Nullable CompletableFuture<Long> snapshotTransfer;
   private long nextHeartbeatNanos = timerNanos;
-  private long nextCommitNoticeNanos = timerNanos;
   private long nextAttachmentNanos = timerNanos;
   private long lastGrowthNanos = timerNanos;
   private long lastLogIndex = NO_INDEX;
@@ -194,8 +193,8 @@ final class FollowerAppender extends LogAppenderBase {
   }
 
   private long getHeartbeatDueNanos() {
-    return hasUnannouncedCommit() && nextCommitNoticeNanos - nextHeartbeatNanos < 0
-        ? nextCommitNoticeNanos
+    return application.announcesCommits() && hasUnannouncedCommit()
+        ? startNanos
         : nextHeartbeatNanos;
   }
 
@@ -203,9 +202,6 @@ final class FollowerAppender extends LogAppenderBase {
     long now = System.nanoTime();
     if (heartbeat == null
         && (heartbeatRequested.getAndSet(false) || now - getHeartbeatDueNanos() >= 0)) {
-      if (hasUnannouncedCommit()) {
-        nextCommitNoticeNanos = now + application.getCommitNoticeInterval().toNanos();
-      }
       heartbeat = startCall(getPrevious(matchIndex + 1), List.of(), HEARTBEAT_TIMEOUT);
     }
   }

@@ -15,7 +15,6 @@ import org.nareva.client.Upstream;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
-import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Receipt;
@@ -95,11 +94,6 @@ final class DropoutUpstream implements Upstream {
   @Override
   public SpendRecord getSpend(ByteString nonce) throws InterruptedException {
     return delegate.getSpend(nonce);
-  }
-
-  @Override
-  public long requestGrant(GrantRequest request) throws InterruptedException {
-    return delegate.requestGrant(request);
   }
 
   @Override
