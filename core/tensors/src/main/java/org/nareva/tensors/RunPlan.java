@@ -70,7 +70,14 @@ public record RunPlan(
 
     public TensorInfo attachTo(TensorInfo model) {
       Map<String, String> metadata = new HashMap<>(model.metadata());
-      metadata.put(PROGRESS_KEY, String.format(Locale.ROOT, "{\"step\":%d,\"phase_length\":%d,\"remaining_rounds\":%d}", step, phaseLength, remainingRounds));
+      metadata.put(
+          PROGRESS_KEY,
+          String.format(
+              Locale.ROOT,
+              "{\"step\":%d,\"phase_length\":%d,\"remaining_rounds\":%d}",
+              step,
+              phaseLength,
+              remainingRounds));
       return TensorInfo.of(model.layout(), metadata);
     }
   }
