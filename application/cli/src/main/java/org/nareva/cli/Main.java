@@ -25,6 +25,7 @@ import org.nareva.cli.operator.ReseedCommand;
 import org.nareva.cli.operator.StatusCommand;
 import org.nareva.cli.records.RecordsCommand;
 import org.nareva.cli.simulate.SimulateCommand;
+import org.nareva.cli.task.TaskCommand;
 import org.nareva.monitoring.JsonLogs;
 import org.nareva.monitoring.LibraryLogHandler;
 import org.nareva.protocol.SoftwareVersion;
@@ -57,6 +58,7 @@ import picocli.CommandLine.ParameterException;
       KeyHolderCommand.class,
       StatusCommand.class,
       RecordsCommand.class,
+      TaskCommand.class,
       ModelCommand.class,
       PrivacyCommand.class,
       LedgerCommand.class,

@@ -22,6 +22,7 @@ import org.nareva.client.UnavailableException;
 import org.nareva.client.VerificationException;
 import org.nareva.config.Roster;
 import org.nareva.documents.Artifact;
+import org.nareva.documents.Versions;
 import org.nareva.masking.Ring;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
@@ -90,7 +91,12 @@ final class PublishedHistory {
    * hashes.
    */
   DownloadedVersion downloadVersion(long number) throws IOException, InterruptedException {
-    PublishedVersion published = getVersion(number);
+    return downloadVersion(getVersion(number));
+  }
+
+  DownloadedVersion downloadVersion(PublishedVersion published)
+      throws IOException, InterruptedException {
+    long number = published.version().getNumber();
     JsonNode description =
         runRead(number, Rule.FILE, () -> reader.getUnverifiedDescription(published));
     return downloadFiles(
@@ -102,12 +108,14 @@ final class PublishedHistory {
   }
 
   /** Returns whether the files of a version that a signed record lists as lost are served again. */
-  boolean hasReturned(long number, boolean isPredecessorLost)
+  boolean hasReturned(long number, Set<Long> knownLostNumbers)
       throws IOException, InterruptedException {
     synchronized (this) {
       lostNumbers.add(number);
     }
     DownloadedVersion published = downloadVersion(number);
+    boolean isPredecessorLost =
+        knownLostNumbers.contains((long) Versions.getParentNumber(published.version()));
     boolean isLost =
         published.isLost()
             || (isPredecessorLost && published.isPacked() && !downloadModel(published.version()));

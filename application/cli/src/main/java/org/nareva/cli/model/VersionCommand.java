@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.nareva.cli.common.ClientOptions;
+import org.nareva.cli.common.TaskOptions;
 import org.nareva.config.NodeConfig;
 import org.nareva.documents.Versions;
 import org.nareva.protocol.v1.Version;
@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 abstract class VersionCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
-  @Mixin ClientOptions options;
+  @Mixin TaskOptions options;
 
   @Option(names = "--version", paramLabel = "N", description = "Default: the latest version.")
   @Nullable Long versionNumber;
@@ -49,7 +49,7 @@ abstract class VersionCommand implements Callable<Integer> {
         file ->
             spec.commandLine()
                 .getErr()
-                .println("Using version " + saveWeights(config, file).getNumber()));
+                .println("Using version " + Versions.getTaskVersion(saveWeights(config, file))));
   }
 
   static void requireOutputFile(Path output) throws NoSuchFileException {

@@ -2,6 +2,7 @@ package org.nareva.aggregator.state;
 
 import java.util.function.Predicate;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.documents.TaskIndex;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.FileLoss;
 
@@ -26,11 +27,13 @@ public final class FileLosses {
         .distinct()
         .sorted()
         .forEachOrdered(loss::addRecentVersions);
-    int servedCount = (int) ServedVersions.getCount(Tier.NATIONAL, state);
-    RecordChains.findApproval(state.getVersionsList().subList(0, servedCount))
-        .map(record -> state.getVersions((int) Rounds.parseVersion(record).getApprovedVersion()))
-        .map(Rounds::parseVersion)
+    TaskIndex index = Tasks.getServedIndex(state);
+    index.listTasks().stream()
+        .flatMap(task -> index.findApproval(task.id()).stream())
+        .map(
+            approval -> Rounds.parseVersion(state.getVersions((int) approval.getApprovedVersion())))
         .filter(approved -> !isPublished.test(approved.getWeights()))
+        .findFirst()
         .ifPresent(approved -> loss.setApprovedVersion(approved.getNumber()));
     return loss.build();
   }

@@ -102,7 +102,9 @@ public final class RoundHistory {
               }
               return version == null || !result.hasRefusal()
                   ? result
-                  : result.toBuilder()
+                  : (version.hasTask()
+                          ? result.toBuilder().setTask(version.getTask())
+                          : result.toBuilder())
                       .clearRefusal()
                       .setVersion(version.getNumber())
                       .setSiteCount(version.getSiteCount())
