@@ -28,3 +28,21 @@ The same round costs about 1,250 CPU seconds on one saturated machine, so half o
 | From the last seal to a reader | 1.1 to 1.9 s |
 
 Steal time moved a leadership 27 times in five rounds.
+
+## Power loss at `2119911e`
+
+`external-faults.json` with 50 rounds and 3 national replicas ran on 12 machines of 32 cores in all. Each loss killed the programs without closing their connections, and dropped the unsynced writes of their data directories.
+Every promise held, and no operator acted. A healthy round took 5.3 to 7.2 s.
+
+| Lost power, for 5 or 6 s and a start of about 6 s | That round |
+| --- | --- |
+| All replicas of one region | 16.0 s, with every site |
+| All replicas of two regions of three | 9.8 s, with every site |
+| One region, for 25 s | 15.8 s at its standby, with every site. It took its sites back 4 rounds later. |
+| All 36 sites | 20.3 s, with 33 of 35 |
+| All 7 key holders; the same with the whole national group | Refused, with 36 wasted releases each, because round keys are only in memory. The next round was saved, and no version was lost. |
+
+## `transformer.json` on paper
+
+A site needs 880 MB of disk while it applies a delta, a regional replica 165 MB for each site and 1.3 GB, and a national one 13 GB. The machines have 24 GB free. So 2,000 sites need 100 hosts, and 150 replicas 75.
+A site's 4 CPU seconds give 80 s a host, or 20 s on 4 cores. With the national hosts that is about 600 cores, for 25 minutes. A straggler uploads 165 MB in 132 s.
