@@ -27,7 +27,8 @@ public final class JvmCommand {
   public static final long NATIONAL_BASE_HEAP_SIZE = 512 * MIB;
   private static final int REGIONAL_CARRIER_COUNT = 4;
   private static final int MAX_NATIONAL_CARRIER_COUNT = 8;
-  private static final int NODES_PER_IO_THREAD = 20;
+  private static final int NODES_PER_IO_THREAD = 50;
+  private static final int SHARED_CARRIER_COUNT = 3;
 
   /** A thread encrypts or hashes about 0.7 GB/s, so a large model's streams each get their own. */
   private static final int VALUES_PER_IO_THREAD = 12_000_000;
@@ -60,8 +61,8 @@ public final class JvmCommand {
   private static final long LARGE_HEAP_SIZE = 1024 * MIB;
 
   /**
-   * A large model's limit is for vectors that a supplied model never allocates. G1 would grow
-   * toward it to collect less often, and fill it with garbage. See journal/national-total.md.
+   * A heap's limit is for vectors or records that most nodes never have. G1 would grow toward it to
+   * collect less often, and fault in new pages for garbage. See journal/national-total.md.
    */
   private static final List<String> ON_DEMAND_HEAP_OPTIONS =
       List.of(
@@ -173,8 +174,9 @@ public final class JvmCommand {
               createRegionalOptions(
                   Math.min(coreCount, Math.max(REGIONAL_CARRIER_COUNT, streamCount)));
           case NATIONAL -> createNationalOptions(Math.min(coreCount, MAX_NATIONAL_CARRIER_COUNT));
-          case SITE -> createSiteOptions(nodeCount, CompilerOptions.createForSite());
-          case KEY_HOLDER -> createSiteOptions(nodeCount, CompilerOptions.createWithoutProfiles());
+          case SITE -> createSiteOptions(nodeCount, ioThreadCount, CompilerOptions.createForSite());
+          case KEY_HOLDER ->
+              createSiteOptions(nodeCount, ioThreadCount, CompilerOptions.createWithoutProfiles());
           case OPERATOR -> List.of();
         });
     return options;
@@ -183,7 +185,8 @@ public final class JvmCommand {
   private static List<String> createCollectorOptions(Role role, int nodeCount) {
     if (nodeCount > 1) {
       // A serial collection would stop every node of a shared process while one core does the work.
-      return List.of("-XX:+UseG1GC");
+      // Further threads mostly wait for each other, and spin while they do.
+      return List.of("-XX:+UseG1GC", "-XX:ParallelGCThreads=2", "-XX:-G1UseConcRefinement");
     }
     if (role != Role.NATIONAL) {
       return List.of("-XX:+UseSerialGC", "-XX:CICompilerCount=2");
@@ -225,7 +228,8 @@ public final class JvmCommand {
   }
 
   /** journal/site-cost.md has the gain. */
-  private static List<String> createSiteOptions(int siteCount, List<String> compilerOptions) {
+  private static List<String> createSiteOptions(
+      int siteCount, int ioThreadCount, List<String> compilerOptions) {
     List<String> options = new ArrayList<>();
     if (siteCount == 1) {
       // The serial collector otherwise gives a third of the heap to short-lived objects.
@@ -233,6 +237,11 @@ public final class JvmCommand {
     } else {
       // G1 otherwise marks a small heap all the time, and fills a large one with garbage.
       options.addAll(List.of("-Xms160m", "-XX:MaxNewSize=96m"));
+      options.addAll(ON_DEMAND_HEAP_OPTIONS);
+      // Such a heap is 60% full of model arrays, which is no reason to mark it.
+      options.addAll(List.of("-XX:-G1UseAdaptiveIHOP", "-XX:InitiatingHeapOccupancyPercent=70"));
+      options.add(createCarrierOption(Math.max(SHARED_CARRIER_COUNT, ioThreadCount)));
+      options.add("-XX:CICompilerCount=2");
     }
     if (IS_LINUX) {
       options.add("-XX:+UseTransparentHugePages");

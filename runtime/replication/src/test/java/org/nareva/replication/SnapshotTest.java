@@ -12,7 +12,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -82,6 +84,42 @@ class SnapshotTest {
       commitUntilPurged(cluster);
 
       assertThat(TestLogs.findFiles(node.getDirectory(), "snapshot\\.[0-9_]+")).isNotEmpty();
+    }
+  }
+
+  /** The leader's last configuration entry follows its snapshot, which has the change. */
+  @Test
+  void snapshotGivesAnOldDiskTheVotersOfItsIndex() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node old = cluster.nodes.getFirst();
+      old.backUpDisk();
+      Node added = cluster.addNode();
+      cluster.listReplicas(cluster.nodes);
+      added.start();
+      cluster.awaitVoters(cluster.nodes);
+      old.rollBackDisk();
+      commitUntilPurged(cluster, old);
+      // More than one batch of appends precedes the next term.
+      for (var proposal : proposeBatch(cluster.awaitLeader(), "later-", 600)) {
+        proposal.exceptionally(_ -> null).get();
+      }
+      Node leader = cluster.awaitLeader();
+      leader.stop();
+      leader.start();
+      var _ = cluster.commit("last");
+
+      old.start();
+      Set<Integer> voterCounts = new HashSet<>();
+      TestCluster.waitUntil(
+          () -> {
+            List<String> commands = old.state.getCommands();
+            if (commands.stream()
+                .anyMatch(each -> each.startsWith("later-") || each.equals("last"))) {
+              voterCounts.add(old.group.getVoters().ids().size());
+            }
+            return commands.contains("last");
+          });
+      assertThat(voterCounts).containsExactly(4);
     }
   }
 
