@@ -46,3 +46,9 @@ Every promise held, and no operator acted. A healthy round took 5.3 to 7.2 s.
 
 A site needs 880 MB of disk while it applies a delta, a regional replica 165 MB for each site and 1.3 GB, and a national one 13 GB. The machines have 24 GB free. So 2,000 sites need 100 hosts, and 150 replicas 75.
 A site's 4 CPU seconds give 80 s a host, or 20 s on 4 cores. With the national hosts that is about 600 cores, for 25 minutes. A straggler uploads 165 MB in 132 s.
+
+**That plan was wrong for the regions.** At `7a244637` their hosts had 2 cores, and the network's tunnel uses a machine's own cores. Each leader's host was saturated at 55 to 110 MB/s in and as much out, while the sites' hosts were 87% idle.
+Every site had paid after about 15 s, 46 regions sealed between 175 and 210 s, and round 1 took 418 s, with 1,806 sites. The run was stopped in round 2, so its history was not checked.
+
+The last 170 s were the product's fault. Steal time moved the largest region's leadership after 116 s, the starved successor was silent for 6 s, and the national tier gave the region to its standby.
+That discarded 76 partial uploads, and the standby was saturated too. The region moved home at 306 s, and sealed at 410.
