@@ -23,6 +23,7 @@ import org.nareva.masking.Segment;
 import org.nareva.masking.SegmentMasker;
 import org.nareva.masking.Vectors;
 import org.nareva.privacy.Calibration;
+import org.nareva.privacy.RandomRounding;
 import org.nareva.privacy.Release;
 import org.nareva.tensors.RiceCode;
 import org.nareva.tensors.Safetensors;
@@ -81,6 +82,14 @@ public final class KernelStress {
             copy ->
                 Release.addNoise(
                     copy, Calibration.compute(LENGTH, 48, 32, 1L << 40), createKeystream())));
+    float[] update = new float[LENGTH];
+    for (int index = 0; index < LENGTH; index++) {
+      update[index] = VALUES[index] / 7f;
+    }
+    kernels.put(
+        "rounding",
+        modifyCopy(
+            copy -> new RandomRounding(createKeystream()).roundValues(update, LENGTH, 0.3, copy)));
     kernels.put("mask", modifyCopy(copy -> mask.apply(copy, key)));
     kernels.put("unmask", modifyCopy(copy -> mask.remove(copy, key)));
     kernels.put(

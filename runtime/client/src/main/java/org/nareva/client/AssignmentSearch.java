@@ -4,7 +4,9 @@ import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
 import io.grpc.ManagedChannel;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -43,7 +45,12 @@ final class AssignmentSearch implements AutoCloseable {
   private final BiConsumer<Long, Assignment> listener;
   private final Thread thread;
   private volatile long answeredAtNanos = System.nanoTime();
-  private volatile long reportIntervalNanos;
+
+  /** When the first report after the last answer was sent, or else when it is due. */
+  private volatile long awaitedReportNanos = answeredAtNanos;
+
+  private long nextReportNanos = answeredAtNanos;
+  private boolean isAnswered = true;
   private volatile boolean isDetached;
 
   /** {@code listener} receives each answer's round and assignment, on any thread. */
@@ -61,11 +68,18 @@ final class AssignmentSearch implements AutoCloseable {
   }
 
   void recordReport(ChildReport report) {
-    reportIntervalNanos = TimeUnit.MILLISECONDS.toNanos(report.getIntervalMillis());
+    long nowNanos = System.nanoTime();
+    nextReportNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(report.getIntervalMillis());
+    if (isAnswered) {
+      isAnswered = false;
+      awaitedReportNanos = nowNanos;
+    }
   }
 
   void recordView(RoundView view) {
     answeredAtNanos = System.nanoTime();
+    awaitedReportNanos = nextReportNanos;
+    isAnswered = true;
     if (view.getRound() == 0) {
       isDetached = view.getNotice().getIsDetached();
       if (isDetached) {
@@ -81,11 +95,12 @@ final class AssignmentSearch implements AutoCloseable {
 
   /** Returns the time until the search is due, which is not positive while it is. */
   private long getRemainingNanos() {
-    long timeoutNanos =
-        Math.max(
-            Schedule.SEARCH_DELAY.toNanos(),
-            reportIntervalNanos + ACKNOWLEDGEMENT_TIMEOUT.toNanos());
-    return isDetached ? 0 : timeoutNanos - (System.nanoTime() - answeredAtNanos);
+    long nowNanos = System.nanoTime();
+    return isDetached
+        ? 0
+        : Math.max(
+            answeredAtNanos + Schedule.SEARCH_DELAY.toNanos() - nowNanos,
+            awaitedReportNanos + ACKNOWLEDGEMENT_TIMEOUT.toNanos() - nowNanos);
   }
 
   private void run() {
@@ -127,24 +142,23 @@ final class AssignmentSearch implements AutoCloseable {
 
   /** Stays with one replica while it answers and knows a leader. Runs until interrupted. */
   private void pollGroup(List<Member> replicas) {
-    int pollCount = 0;
-    for (int index = ThreadLocalRandom.current().nextInt(replicas.size());
-        ;
-        index = (index + 1) % replicas.size()) {
-      Member member = replicas.get(index);
-      ManagedChannel channel = Channels.open(config, member);
-      try {
-        var replica = new Replica(member.id(), ClientInterceptors.intercept(channel, interceptors));
-        boolean isCurrent = true;
-        while (isCurrent) {
-          isCurrent = pollReplica(replica);
-          Thread.sleep(++pollCount < FAST_POLL_COUNT ? POLL_INTERVAL : SLOW_POLL_INTERVAL);
+    Map<String, ManagedChannel> channels = new HashMap<>();
+    int index = ThreadLocalRandom.current().nextInt(replicas.size());
+    try {
+      for (int pollCount = 1; ; pollCount++) {
+        Member member = replicas.get(index);
+        ManagedChannel channel =
+            channels.computeIfAbsent(member.id(), _ -> Channels.open(config, member));
+        if (!pollReplica(
+            new Replica(member.id(), ClientInterceptors.intercept(channel, interceptors)))) {
+          index = (index + 1) % replicas.size();
         }
-      } catch (InterruptedException _) {
-        return;
-      } finally {
-        channel.shutdownNow();
+        Thread.sleep(pollCount < FAST_POLL_COUNT ? POLL_INTERVAL : SLOW_POLL_INTERVAL);
       }
+    } catch (InterruptedException _) {
+      // The search has ended.
+    } finally {
+      channels.values().forEach(ManagedChannel::shutdownNow);
     }
   }
 

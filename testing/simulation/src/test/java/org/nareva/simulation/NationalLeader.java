@@ -52,7 +52,6 @@ import org.nareva.protocol.v1.ShareDeliveryReply;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Version;
 import org.nareva.tensors.IntSource;
-import org.nareva.tensors.IntStore;
 
 /** Runs the real {@link NationalPolicy}. Mirrors {@code NationalDuties} and the unmasking. */
 final class NationalLeader extends Leader {
@@ -295,9 +294,13 @@ final class NationalLeader extends Leader {
     int[] aggregate = new int[spec.getPaddedLength()];
     boolean isUnmasked;
     try {
-      IntSource total = IntSource.wrap(sumPayloads(round).vector());
       isUnmasked =
-          Unmasking.unmask(total, shareSums, spec, headers, IntStore.wrap(aggregate)).isPresent();
+          Unmasking.removeMask(
+              IntSource.wrap(sumPayloads(round).vector()),
+              Unmasking.interpolateKeySums(shareSums, spec).getFirst(),
+              spec,
+              headers,
+              values -> values.read(0, aggregate, 0, aggregate.length));
     } catch (IOException | RefusedException _) {
       isUnmasked = false;
     }
