@@ -52,3 +52,16 @@ Every site had paid after about 15 s, 46 regions sealed between 175 and 210 s, a
 
 The last 170 s were the product's fault. Steal time moved the largest region's leadership after 116 s, the starved successor was silent for 6 s, and the national tier gave the region to its standby.
 That discarded 76 partial uploads, and the standby was saturated too. The region moved home at 306 s, and sealed at 410.
+
+## `all-hospitals.json` at `363c6d7a`
+
+6,100 sites and 300 regions ran on 139 hosts of 8 cores: 5 national with 20 ms of delay, 80 regional, 50 for sites and 4 for key holders. The period was 40 s. The cluster was held for 6 minutes.
+Every promise held, and every eligible site was included. The rounds took 21.6, 30.1 and 20.7 s, against a required 15.
+
+| Round | Median and last seal, s | What was last |
+| --- | --- | --- |
+| 1 | 9.7, 17.5 | The slowest hosts took 10 s for the releases of their 122 sites, against a median release at 2.3 s. |
+| 2, with a third offline | 10.7, 27.2 | The check-in waited 3 s. Connections to two hosts stalled, and four regions moved to standbys. Half of the summaries were accepted only 10 s or more after their seals. |
+| 3, with a national failover | 8.3, 14.4 | Releases until 8.3 s; then 6.3 s from the last seal to a reader |
+
+Steal time moved a leadership 219 times.
