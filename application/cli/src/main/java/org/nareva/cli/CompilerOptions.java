@@ -75,6 +75,9 @@ final class CompilerOptions {
           "java/util/concurrent/ThreadPoolExecutor.execute",
           "javax/crypto/Cipher.getInstance",
           "javax/crypto/Cipher.init",
+          "org/bouncycastle/math/ec/rfc8032/Ed25519.verify",
+          "org/sqlite/*.execute*",
+          "org/sqlite/*.prepareStatement",
           "sun/nio/ch/FileChannelImpl.read",
           "sun/nio/ch/FileChannelImpl.write");
 

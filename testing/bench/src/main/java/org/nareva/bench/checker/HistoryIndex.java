@@ -46,6 +46,7 @@ final class HistoryIndex {
   private final Map<Long, VersionAudited> versions = new TreeMap<>();
   private final Map<SiteRound, Contribution> contributions = new LinkedHashMap<>();
   private final List<HistoryEvent.HistoryLost> losses = new ArrayList<>();
+  private final Map<Class<?>, List<?>> eventsByType = new HashMap<>();
   private final Faults faults;
 
   HistoryIndex(List<HistoryEntry> history) {
@@ -77,12 +78,11 @@ final class HistoryIndex {
     return Sets.difference(replicasByGroup.keySet(), Set.of(NATIONAL_GROUP));
   }
 
+  @SuppressWarnings("unchecked") // Each list holds instances of its key.
   <T> List<T> getEvents(Class<T> type) {
-    return entries.stream()
-        .map(HistoryEntry::event)
-        .filter(type::isInstance)
-        .map(type::cast)
-        .toList();
+    return (List<T>)
+        eventsByType.computeIfAbsent(
+            type, _ -> entries.stream().map(HistoryEntry::event).filter(type::isInstance).toList());
   }
 
   /** Returns whether the node's last entries of {@code round} may be lost with its machine. */

@@ -56,7 +56,7 @@ import org.nareva.site.training.StreamingTrainer;
 import org.nareva.tensors.FloatTensors;
 
 /**
- * Records one site's releases, its calls to its region, and its ledger at the moment of each call.
+ * Records one site's releases, its calls to its region, and whether its ledger had each release by then.
  * Use it as the site's listener and as the interceptor nearest to the wire. Thread-safe.
  */
 public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent> {
@@ -82,6 +82,7 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   private final Map<Long, Long> requestMillis = new HashMap<>();
 
   private boolean hasPassedTrial;
+  private volatile @Nullable Signed lastFoundInLedger;
   private @Nullable Signed lastOffered;
   private @Nullable Signed lastReserved;
   private @Nullable ObservedCall<?, ?> openUpload;
@@ -214,13 +215,15 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   }
 
   private boolean isInLedger(Signed header) {
-    return findRecordingTime(header).isPresent();
+    return header.equals(lastFoundInLedger) || findRecordingTime(header).isPresent();
   }
 
   /** An unreadable ledger makes the history incomplete; it is no evidence against the site. */
   private Optional<Instant> findRecordingTime(Signed header) {
     try {
-      return ledger.findRecordingTime(header);
+      Optional<Instant> time = ledger.findRecordingTime(header);
+      time.ifPresent(_ -> lastFoundInLedger = header);
+      return time;
     } catch (SQLException e) {
       recorder.appendOnce(new ObserverFailed(site, e.toString()));
       return Optional.of(Instant.now());
