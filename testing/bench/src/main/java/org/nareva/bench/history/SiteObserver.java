@@ -56,8 +56,8 @@ import org.nareva.site.training.StreamingTrainer;
 import org.nareva.tensors.FloatTensors;
 
 /**
- * Records one site's releases, its calls to its region, and whether its ledger had each release by then.
- * Use it as the site's listener and as the interceptor nearest to the wire. Thread-safe.
+ * Records one site's releases, its calls to its region, and whether its ledger had each release by
+ * then. Use it as the site's listener and as the interceptor nearest to the wire. Thread-safe.
  */
 public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent> {
   /** The number of values in a sample of a release or of a payload. */
