@@ -9,6 +9,9 @@
 | `regionDownloadsTheInputFilesBeforeItIsGivenTheRecord` timed out | Two, both read from the code. The test watched replica 0, but a prefetched file is certain to be only on the regional leader. And the national leader's `DerivationScheduler` could apply the key sum and start the derivation before the publisher's thread did. That derivation unmasks again and offers no file. | The test accepts any replica. A leader's scheduler leaves the derivation to the publisher. |
 | `intactLedgerAssumesNothingWhenSiteMovesAfterNationalRestore` failed once | Read from the code: the pause could follow the next round's key request, and a recovery rightly counts that round. | `runOneRound` holds the round at its approvals until the pause is committed. |
 | `replacesKeyHoldersAndUpdatesAWipedOne` timed out, and so did the rest of its class | In the product: a key holder with new keys was ready while it was empty, as at a federation's first start. The test replaced two, saw them ready and wiped a third, which needs a reseed. An operator who follows `/readyz` could do the same. | Only a holder that starts under roster 1 is ready while it is empty. |
+| `historySurvivesTheLossOfEveryHolderInTurn…` timed out, with random delays | A holder had missed the first seeding, so the first wipe of two left three empty. | The class waits until all 7 have joined. |
+| `SiteRoundTest.resendsTheSameBytesToANewAssignee…` timed out | In the product, read from the code: a site's worker saw the sealed round and ended, while its supervisor saw only the reopening, and waited for that worker. | Both use the first closed view that either has seen. |
+| `refusesVersionWithoutNationalMajority` got another message | In the product: an attempt that the client had aborted for a change of leader replaced the real cause. | It is treated like the client's own timeout. |
 | None yet | Five classes took a masked release for a paid one, although the grant lies between. | They wait for the ledgers' commits. |
 | None yet | `FaultySiteTest` counted rounds itself, but a round without the suspended site can pass between two views. | It takes the round from the view. |
 | None yet | `RestoreTest` raced with the repair of the files that it had deleted. | Downloads are blocked. |

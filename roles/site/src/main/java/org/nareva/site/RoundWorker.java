@@ -1,5 +1,6 @@
 package org.nareva.site;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -56,6 +57,7 @@ final class RoundWorker implements Runnable {
   private boolean hasDeclined;
   private boolean isOpeningReported;
   private volatile boolean delivering;
+  private volatile @Nullable RoundView closedView;
 
   /** {@code firstRound} is the first round that this process saw. */
   RoundWorker(SiteContext site, long round, long firstRound) {
@@ -84,21 +86,31 @@ final class RoundWorker implements Runnable {
       while (isMoved) {
         long assignment = site.subscription().getView().getAssignment().getNumber();
         runAssignment();
-        isMoved =
-            !hasDeclined
-                && !SiteStateMachine.isClosed(
-                    round,
-                    site.subscription()
+        if (hasDeclined) {
+          break;
+        }
+        var _ = site.subscription()
                         .awaitView(
-                            view ->
-                                SiteStateMachine.isClosed(round, view)
-                                    || view.getAssignment().getNumber() != assignment));
+                            view -> findClosedView(view).isPresent()
+                                    || view.getAssignment().getNumber() != assignment);
+        isMoved = closedView == null;
         progress = isMoved ? site.createProgress(round) : progress;
       }
     } catch (InterruptedException _) {
       // The round has closed or the node is stopping. This thread ends in either case.
     }
     reportEnd();
+  }
+
+  /**
+   * Returns the first view that showed this worker or its supervisor the round as closed. A move can
+   * reopen the round after only one of them has seen that view.
+   */
+  Optional<RoundView> findClosedView(RoundView view) {
+    if (closedView == null && SiteStateMachine.isClosed(round, view)) {
+      closedView = view;
+    }
+    return Optional.ofNullable(closedView);
   }
 
   private void runAssignment() throws InterruptedException {

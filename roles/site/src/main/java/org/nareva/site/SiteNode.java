@@ -326,8 +326,9 @@ public final class SiteNode implements AutoCloseable {
     var worker = new RoundWorker(site, round, firstRound);
     Thread thread = Thread.ofVirtual().name(siteId + "-round-" + round).start(worker);
     try {
-      RoundView closed =
-          site.subscription().awaitView(view -> SiteStateMachine.isClosed(round, view));
+      RoundView latest =
+          site.subscription().awaitView(view -> worker.findClosedView(view).isPresent());
+      RoundView closed = worker.findClosedView(latest).orElseThrow();
       // A receipt waits for the national log, and so does the end of a sealed regional round.
       for (int count = 0; count < MAX_RECEIPT_GRACE_COUNT && worker.isDelivering(); count++) {
         RoundView view = site.subscription().getView();

@@ -133,8 +133,9 @@ final class Operation {
           throw refusal.get();
         }
         boolean isTimeout = failure.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED;
-        // The operation's own timeout ends the last attempt, which must not hide the cause.
-        lastFailure = isTimeout && lastFailure != null ? lastFailure : failure;
+        // An attempt that this client has ended itself must not hide the cause.
+        boolean isAbandoned = isTimeout || (refusal.isEmpty() && failure.getStatus().getCode() == Status.Code.ABORTED);
+        lastFailure = isAbandoned && lastFailure != null ? lastFailure : failure;
         failedReplicas.add(replica);
         if (isTimeout) {
           // The wait has probed for a successor. A new discovery would suspend the heartbeat.

@@ -45,6 +45,14 @@ class KeyHolderCheckpointTest {
     federation.startNodes(
         federation.roster.getSites().stream().map(Member::id).toArray(String[]::new));
     publishModel(1);
+    // A version needs only 5 holders, and the others may join later.
+    for (Member holder : federation.roster.getKeyHolders()) {
+      waitUntil(
+          () ->
+              Files.notExists(
+                  FirstStartMarker.getFile(federation.directory.getNodeFile(holder.id()))));
+    }
+
   }
 
   @AfterEach
@@ -121,13 +129,6 @@ class KeyHolderCheckpointTest {
 
   @Test
   void lossOfEveryDiskIsNotTakenForAFirstStart() throws Exception {
-    for (Member holder : federation.roster.getKeyHolders()) {
-      waitUntil(
-          () ->
-              Files.notExists(
-                  FirstStartMarker.getFile(federation.directory.getNodeFile(holder.id()))));
-    }
-
     emptyNodes(
         federation.roster.getMembers().stream()
             .filter(member -> member.role().isServer())
