@@ -1,6 +1,5 @@
 package org.nareva.site;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -8,6 +7,7 @@ import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.nareva.client.RoundSubscription;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
@@ -89,10 +89,12 @@ final class RoundWorker implements Runnable {
         if (hasDeclined) {
           break;
         }
-        var _ = site.subscription()
-                        .awaitView(
-                            view -> findClosedView(view).isPresent()
-                                    || view.getAssignment().getNumber() != assignment);
+        var _ =
+            site.subscription()
+                .awaitView(
+                    view ->
+                        findClosedView(view).isPresent()
+                            || view.getAssignment().getNumber() != assignment);
         isMoved = closedView == null;
         progress = isMoved ? site.createProgress(round) : progress;
       }
@@ -103,8 +105,8 @@ final class RoundWorker implements Runnable {
   }
 
   /**
-   * Returns the first view that showed this worker or its supervisor the round as closed. A move can
-   * reopen the round after only one of them has seen that view.
+   * Returns the first view that showed this worker or its supervisor the round as closed. A move
+   * can reopen the round after only one of them has seen that view.
    */
   Optional<RoundView> findClosedView(RoundView view) {
     if (closedView == null && SiteStateMachine.isClosed(round, view)) {

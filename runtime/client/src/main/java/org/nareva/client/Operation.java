@@ -134,7 +134,9 @@ final class Operation {
         }
         boolean isTimeout = failure.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED;
         // An attempt that this client has ended itself must not hide the cause.
-        boolean isAbandoned = isTimeout || (refusal.isEmpty() && failure.getStatus().getCode() == Status.Code.ABORTED);
+        boolean isAbandoned =
+            isTimeout
+                || (refusal.isEmpty() && failure.getStatus().getCode() == Status.Code.ABORTED);
         lastFailure = isAbandoned && lastFailure != null ? lastFailure : failure;
         failedReplicas.add(replica);
         if (isTimeout) {

@@ -52,7 +52,6 @@ class KeyHolderCheckpointTest {
               Files.notExists(
                   FirstStartMarker.getFile(federation.directory.getNodeFile(holder.id()))));
     }
-
   }
 
   @AfterEach
