@@ -3,6 +3,7 @@ package org.nareva.records;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -191,6 +192,15 @@ public record RecordSchema(
 
   public List<String> listFeatureColumns() {
     return Stream.of(categorical, numeric, codeLists).flatMap(List::stream).toList();
+  }
+
+  /** Returns the label, a feature or a subgroup's column that is not among {@code columns}. */
+  public Optional<String> findColumnOutside(List<String> columns) {
+    Set<String> names = normalizeNames(columns);
+    return Stream.of(List.of(label), listFeatureColumns(), listSubgroups().keySet())
+        .flatMap(Collection::stream)
+        .filter(column -> !names.contains(CellText.normalizeColumnName(column)))
+        .findFirst();
   }
 
   /** Returns the index of each numeric column's weight in a model of {@code dimension}. */

@@ -10,12 +10,16 @@ import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.nareva.cli.common.Output;
 import org.nareva.config.NodeConfig;
+import org.nareva.config.Task;
 import org.nareva.privacy.Accountant;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Header;
@@ -54,7 +58,8 @@ final class LedgerCommand implements Callable<Integer> {
       double epsilonSpent,
       String headerSha256,
       String payloadSha256,
-      String training) {}
+      String training,
+      String task) {}
 
   private record Note(long round, String recordedAt, String kind, String description) {}
 
@@ -182,7 +187,8 @@ final class LedgerCommand implements Callable<Integer> {
         Accountant.computeEpsilonForUnits(header.getTotalSpent(), delta),
         Hashes.toHex(Hashes.compute(entry.signedHeader().getBody())),
         Hashes.toHex(header.getPayload().getHash()),
-        formatName(entry.training()));
+        formatName(entry.training()),
+        entry.origin() == LedgerEntry.Origin.ASSUMED ? "" : Task.formatName(header.getTaskId()));
   }
 
   /** No cell can start with a character that a spreadsheet takes for a formula. */
@@ -199,7 +205,8 @@ final class LedgerCommand implements Callable<Integer> {
         "epsilon_spent",
         "header_sha256",
         "payload_sha256",
-        "training");
+        "training",
+        "task");
     for (Release release : export.releases()) {
       writer.writeRecord(
           export.site(),
@@ -212,7 +219,8 @@ final class LedgerCommand implements Callable<Integer> {
           BigDecimal.valueOf(release.epsilonSpent()).toPlainString(),
           release.headerSha256(),
           release.payloadSha256(),
-          release.training());
+          release.training(),
+          release.task());
     }
     writer.flush();
   }
@@ -232,6 +240,22 @@ final class LedgerCommand implements Callable<Integer> {
       out.printf(
           "Warning: in %sround %d, %s.%n",
           rounds.size() == 1 ? "" : rounds.size() + " rounds up to ", rounds.getLast(), problem);
+    }
+  }
+
+  private static void printTaskShares(PrintWriter out, Export export) {
+    Map<String, Double> costsByTask = new LinkedHashMap<>();
+    export.releases().stream()
+        .filter(release -> !release.task().isEmpty())
+        .forEach(release -> costsByTask.merge(release.task(), release.rhoCost(), Double::sum));
+    if (!Set.of(Task.FIRST_NAME).containsAll(costsByTask.keySet())) {
+      costsByTask.forEach(
+          (task, rho) ->
+              out.printf(
+                  Locale.ROOT,
+                  "The listed releases of task %s cost %.2f%% of rho.%n",
+                  task,
+                  100 * rho / export.budget().rhoCap()));
     }
   }
 
@@ -255,6 +279,7 @@ final class LedgerCommand implements Callable<Integer> {
                     "%.1f%% of rho: %s",
                     100 * budget.rhoRemaining() / budget.rhoCap(),
                     budget.describeForecast()))));
+    printTaskShares(out, export);
     if (budget.policyConflict() != null) {
       out.println("Warning: " + budget.policyConflict());
     }

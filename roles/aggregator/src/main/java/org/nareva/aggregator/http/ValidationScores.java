@@ -12,14 +12,15 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.serving.FileLease;
 import org.nareva.aggregator.state.Rounds;
-import org.nareva.aggregator.state.ServedVersions;
-import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.state.Tasks;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.config.ConfigException;
 import org.nareva.config.FileStamp;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Settings;
+import org.nareva.config.Task;
 import org.nareva.config.ValidationConfig;
+import org.nareva.documents.TaskIndex;
 import org.nareva.model.ModelFile;
 import org.nareva.model.evaluation.Evaluation;
 import org.nareva.tensors.FloatTensors;
@@ -27,8 +28,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The AUC of served versions on the validation records, computed on demand by one background
- * thread. The scores are a cache: any replica derives the same ones from the saved weights.
+ * The AUC of the first task's served versions on the validation records, computed on demand by one
+ * background thread. The scores are a cache: any replica derives the same ones from the saved
+ * weights.
  */
 final class ValidationScores implements AutoCloseable {
   /** {@code problem} says why scores are missing, or is empty. */
@@ -61,8 +63,7 @@ final class ValidationScores implements AutoCloseable {
       return new Scores(new TreeMap<>(), "This replica's node.toml has no [validation] table.");
     }
     // The cache's key is the number, which a recovery can reuse until the version is served.
-    List<Integer> selected =
-        selectVersions((int) ServedVersions.getCount(Tier.NATIONAL, state) - 1);
+    List<Integer> selected = selectVersions(listRecordNumbers(state).size() - 1);
     aucByVersion.keySet().retainAll(selected);
     if (worker == null || !worker.isAlive()) {
       worker =
@@ -72,6 +73,13 @@ final class ValidationScores implements AutoCloseable {
               .start(() -> scoreVersions(validation.get(), state, selected));
     }
     return new Scores(new TreeMap<>(aucByVersion), problem);
+  }
+
+  private static List<Integer> listRecordNumbers(GroupState state) {
+    return Tasks.getServedIndex(state)
+        .findTask(Task.FIRST_ID)
+        .map(TaskIndex.Entry::numbers)
+        .orElse(List.of());
   }
 
   /** Returns {@code latest} and the multiples of a power of two below it, newest first. */
@@ -135,7 +143,9 @@ final class ValidationScores implements AutoCloseable {
       throws IOException {
     FloatTensors model;
     try (FileLease weights =
-        source.leaseFile(Rounds.parseVersion(state.getVersions(number)).getWeights())) {
+        source.leaseFile(
+            Rounds.parseVersion(state.getVersions(listRecordNumbers(state).get(number)))
+                .getWeights())) {
       model = ModelFile.readFinite(weights.path());
     }
     if (!ModelFile.isBuiltIn(model)) {
