@@ -1,6 +1,7 @@
 package org.nareva.aggregator.http;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.nareva.protocol.v1.ChainRequest;
@@ -14,6 +15,11 @@ public interface VersionSource {
    * linearizably.
    */
   SignedVersion getVersion(OptionalLong number) throws InterruptedException;
+
+  /** Returns the served records that this replica has, from record 0. */
+  default List<ByteString> listFinalRecords() {
+    return List.of();
+  }
 
   /** Returns record {@code number} if this replica can serve it without a call. */
   default Optional<ByteString> findRecord(long number) {

@@ -2,6 +2,7 @@ package org.nareva.aggregator.signing;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.nareva.aggregator.checkpoint.CheckpointClient;
@@ -40,6 +41,12 @@ public final class NationalVersions implements VersionSource {
   public SignedVersion getVersion(OptionalLong number) throws InterruptedException {
     boolean selectsApproval = number.equals(OptionalLong.of(Versions.LATEST_APPROVAL));
     return signatures.collectSignatures(selectsApproval ? readApproval() : readRecord(number));
+  }
+
+  @Override
+  public List<ByteString> listFinalRecords() {
+    GroupState state = replica.getState();
+    return state.getVersionsList().subList(0, (int) ServedVersions.getCount(Tier.NATIONAL, state));
   }
 
   private ByteString readApproval() throws InterruptedException {

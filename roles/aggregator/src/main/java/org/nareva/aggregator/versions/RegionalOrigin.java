@@ -20,6 +20,7 @@ import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.client.UnavailableException;
 import org.nareva.documents.DeltaFile;
+import org.nareva.documents.Versions;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;
@@ -78,7 +79,7 @@ record RegionalOrigin(LocalReplica replica, GroupClient national, Supplier<ByteS
     }
     Optional<FileLease> previous =
         cache.findUnverifiedFile(
-            Rounds.parseVersion(records.get((int) version.getNumber() - 1)).getWeights());
+            Rounds.parseVersion(records.get(Versions.getParentNumber(version))).getWeights());
     if (previous.isEmpty()) {
       return false;
     }

@@ -5,12 +5,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.signing.RecordValidator;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Derivations;
 import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.Tasks;
 import org.nareva.aggregator.state.TrainerFailures;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
@@ -34,6 +36,7 @@ import org.nareva.model.hospital.RiskCalibration;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Approvals;
+import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.TaskFailures;
@@ -44,9 +47,27 @@ import org.nareva.tensors.TensorFile;
 public final class VersionWriter {
 
   private final LocalReplica replica;
+  private final Signed taskDefinition;
 
   public VersionWriter(LocalReplica replica) {
+    this(replica, Signed.getDefaultInstance());
+  }
+
+  /** Creates a writer whose supplied and initial models are those of the given task. */
+  VersionWriter(LocalReplica replica, Signed taskDefinition) {
     this.replica = replica;
+    this.taskDefinition = taskDefinition;
+  }
+
+  Roster getTaskRoster() {
+    return replica.getRoster().selectTask(taskDefinition);
+  }
+
+  /** Stores version 0 of the task. {@code model} is null if the definition names none. */
+  Version.Builder putTaskInitial(@Nullable Path model) throws IOException, InterruptedException {
+    return model == null
+        ? putModel(getTaskRoster().getSettings().createBuiltInModel(), /* isDescribed= */ true)
+        : putSupplied(model, /* isDescribed= */ true, usesDeltas());
   }
 
   /** Stores the model files of version 0 again, as its record {@code initial} has them. */
@@ -102,7 +123,7 @@ public final class VersionWriter {
               unmasked.aggregate().values().getValue(spec.getCalibration().dimension()),
               version.getSiteCount(),
               spec.getCalibration(),
-              roster.getSettings().budget()));
+              spec.getRoster().getSettings().budget()));
     }
     replica.commit(save.build());
   }
@@ -119,11 +140,7 @@ public final class VersionWriter {
   /** Commits an operator's version after the latest version of {@code state}. */
   public void savePublished(GroupState state, Version.Builder model)
       throws IOException, InterruptedException {
-    Version version =
-        model
-            .setNumber(state.getVersionsCount())
-            .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
-            .build();
+    Version version = Tasks.getIndex(state).appendVersion(model).build();
     // A committed record that no majority signs would make the latest version unreadable.
     RecordValidator.create(replica).validateRecord(state, version);
     commitVersion(Commands.forRound(0).setPublishModel(version.toByteString()).build(), version);
@@ -153,11 +170,11 @@ public final class VersionWriter {
   }
 
   private boolean usesDeltas() {
-    return SuppliedModel.usesDeltas(replica.getRoster().getSettings());
+    return SuppliedModel.usesDeltas(getTaskRoster().getSettings());
   }
 
   private ModelDescription describeAsPublic() {
-    return ModelDescriptions.create(replica.getRoster(), Privacy.PUBLIC);
+    return ModelDescriptions.create(getTaskRoster(), Privacy.PUBLIC);
   }
 
   Version.Builder createVersion() {
