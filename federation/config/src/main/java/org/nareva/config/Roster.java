@@ -1,6 +1,6 @@
 package org.nareva.config;
 
-import java.util.function.Supplier;
+import com.google.common.base.Supplier;
 import com.google.common.base.Suppliers;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
