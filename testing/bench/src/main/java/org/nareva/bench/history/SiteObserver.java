@@ -56,8 +56,8 @@ import org.nareva.site.training.StreamingTrainer;
 import org.nareva.tensors.FloatTensors;
 
 /**
- * Records one site's releases, its calls to its region, and whether its ledger had each release by
- * then. Use it as the site's listener and as the interceptor nearest to the wire. Thread-safe.
+ * Records one site's releases, its calls to its region, and its ledger at the moment of each call.
+ * Use it as the site's listener and as the interceptor nearest to the wire. Thread-safe.
  */
 public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent> {
   /** The number of values in a sample of a release or of a payload. */
@@ -82,7 +82,6 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   private final Map<Long, Long> requestMillis = new HashMap<>();
 
   private boolean hasPassedTrial;
-  private volatile @Nullable Signed lastFoundInLedger;
   private @Nullable Signed lastOffered;
   private @Nullable Signed lastReserved;
   private @Nullable ObservedCall<?, ?> openUpload;
@@ -215,15 +214,13 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   }
 
   private boolean isInLedger(Signed header) {
-    return header.equals(lastFoundInLedger) || findRecordingTime(header).isPresent();
+    return findRecordingTime(header).isPresent();
   }
 
   /** An unreadable ledger makes the history incomplete; it is no evidence against the site. */
   private Optional<Instant> findRecordingTime(Signed header) {
     try {
-      Optional<Instant> time = ledger.findRecordingTime(header);
-      time.ifPresent(_ -> lastFoundInLedger = header);
-      return time;
+      return ledger.findRecordingTime(header);
     } catch (SQLException e) {
       recorder.appendOnce(new ObserverFailed(site, e.toString()));
       return Optional.of(Instant.now());
