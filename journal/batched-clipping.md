@@ -21,7 +21,7 @@ TorchScript bypasses the mode; a gradient that reaches a real parameter reveals 
 ## Rounding
 
 One more patient moves the others within their batches. If that changed each gradient by 10^-7, 400,000 equal patients would add 0.04 clip norms, and a crafted model could amplify it. So a batch's size depends only on the row count,
-is a multiple of 32, and runs on one thread. The property test finds the others' sum unchanged to 10^-11 of a clip norm. That is an observation of PyTorch 2.13 with MKL on one AVX-512 machine, not a proof.
+is a multiple of 32, and runs on one thread. The property test finds the others' sum unchanged to 10^-11 of a clip norm. With batches of any size, that test fails. This is an observation of PyTorch 2.13 with MKL on one AVX-512 machine, not a proof.
 
 A norm from inner products can be far too small when a patient's rows cancel. It therefore counts as at least 2^-7 of the sum of its terms' norms, and all of this arithmetic is in float64.
 

@@ -21,6 +21,7 @@ import org.nareva.model.ModelDescription;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Version;
 import org.nareva.tensors.FloatSource;
+import org.nareva.tensors.RunPlan;
 import org.nareva.tensors.Safetensors;
 import org.nareva.tensors.TensorLayout;
 
@@ -35,7 +36,11 @@ class LargeStepTest {
     "70001, 2a792db2f1291ec2, -XX:TieredStopAtLevel=1 -Duser.language=tr",
     "12000001, 385aa117f0303eff, -Xbatch -XX:UseAVX=0 -XX:MaxVectorSize=16 -XX:ActiveProcessorCount=1",
     "12000001, 385aa117f0303eff, -Xbatch -XX:UseAVX=2 -XX:MaxVectorSize=32 -XX:ActiveProcessorCount=2",
-    "12000001, 385aa117f0303eff, -Xbatch -XX:ActiveProcessorCount=3"
+    "12000001, 385aa117f0303eff, -Xbatch -XX:ActiveProcessorCount=3",
+    "70001, 921ea2200f07adea, -Xint -Doptimizer=adam -Duser.language=ar",
+    "70001, 921ea2200f07adea, -Xbatch -Doptimizer=adam",
+    "70001, 49452dbe6a0aaf4f, -Xbatch -Doptimizer=momentum",
+    "12000001, 97881f31ce24548c, -Xbatch -Doptimizer=adam -XX:ActiveProcessorCount=2"
   })
   void stepHasReleasedBytesInAHeapSmallerThanTheModel(
       String dimension, String expectedHash, String options, @TempDir Path directory)
@@ -57,10 +62,15 @@ class LargeStepTest {
     int dimension = Integer.parseInt(arguments[1]);
     var random = new Random(1);
     ModelPaths previous = getPaths(directory, 0);
+    String optimizer = System.getProperty("optimizer");
+    Map<String, String> metadata =
+        optimizer == null
+            ? Map.of()
+            : Map.of(RunPlan.METADATA_KEY, "{\"optimizer\":\"" + optimizer + "\"}");
     try (OutputStream weights = Files.newOutputStream(previous.weights());
         OutputStream state = Files.newOutputStream(previous.optimizerState())) {
       Safetensors.writeFloats(
-          weights, TensorLayout.ofVector("w", dimension), Map.of(), createNoise(random, dimension));
+          weights, TensorLayout.ofVector("w", dimension), metadata, createNoise(random, dimension));
       SuppliedModel.writeEmptyState(state);
     }
     var description = new ModelDescription("test", ModelDescription.Privacy.NOISED, null);

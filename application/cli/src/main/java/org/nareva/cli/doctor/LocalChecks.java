@@ -23,6 +23,7 @@ import org.nareva.config.ConfigException;
 import org.nareva.config.Identity;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
+import org.nareva.config.PrivacyUnit;
 import org.nareva.config.Role;
 import org.nareva.config.Roster;
 import org.nareva.model.Trainer;
@@ -144,7 +145,10 @@ public final class LocalChecks {
     Member self = config.getSelf();
     long vectorCount =
         switch (self.role()) {
-          case SITE -> 4;
+          case SITE ->
+              config.getTrainer().isPresent() && roster.getSettings().unit() == PrivacyUnit.PATIENT
+                  ? 6
+                  : 4;
           case REGION -> roster.getSites(self.group()).size() + 3L;
           case NATIONAL -> roster.getRegionIds().size() + 4L;
           case KEY_HOLDER, OPERATOR -> 0;
