@@ -399,15 +399,17 @@ final class Blob {
     if (!hasFileToVerify()) {
       return false;
     }
+    // A peer's fetch starts a rehash, and gives up if its status requests wait for that.
+    if (!rehash && isUnchanged()) {
+      return true;
+    }
     synchronized (fileLock) {
       if (!hasFileToVerify()) {
         return false;
       }
       try (var _ = work.startOperation(id.size())) {
         BasicFileAttributes file = Files.readAttributes(completeFile, BasicFileAttributes.class);
-        boolean unchanged =
-            file.size() == id.size() && file.lastModifiedTime().equals(verifiedTime);
-        boolean needsHash = rehash || !unchanged;
+        boolean needsHash = rehash || !matchesVerification(file);
         if (!needsHash || BlobId.compute(completeFile).equals(id)) {
           isHashedLocally |= needsHash;
           verifiedTime = file.lastModifiedTime();
@@ -432,6 +434,19 @@ final class Blob {
       deleteFiles();
       return false;
     }
+  }
+
+  private boolean isUnchanged() {
+    try (var _ = work.startOperation(0)) {
+      return matchesVerification(Files.readAttributes(completeFile, BasicFileAttributes.class))
+          && complete;
+    } catch (IOException _) {
+      return false; // The check under the lock classifies the failure.
+    }
+  }
+
+  private boolean matchesVerification(BasicFileAttributes file) {
+    return file.size() == id.size() && file.lastModifiedTime().equals(verifiedTime);
   }
 
   private boolean hasFileToVerify() {

@@ -1,5 +1,12 @@
 package org.nareva.replication.payloads;
 
+import org.nareva.replication.WorkMonitor;
+import org.nareva.replication.Futures;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Future;
+import java.util.concurrent.CountDownLatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
@@ -58,6 +65,43 @@ class BlobStoreTest {
     assertThat(store.contains(id)).as("reserved").isTrue();
     deleteUnused(store, Set.of(), System.nanoTime() + 1);
     assertThat(directory.resolve("payloads")).isEmptyDirectory();
+  }
+
+  @Test
+  void confirmsAnUnchangedFileDuringItsRehash() throws Exception {
+    byte[] content = TestCluster.createContent(1, 100);
+    Path file = Files.write(directory.resolve("complete"), content);
+    var blocksNextOperation = new AtomicBoolean();
+    var hasStarted = new CountDownLatch(1);
+    var mayContinue = new CountDownLatch(1);
+    var work =
+        new WorkMonitor(
+            () -> {
+              if (blocksNextOperation.getAndSet(false)) {
+                hasStarted.countDown();
+                Uninterruptibles.awaitUninterruptibly(mayContinue);
+              }
+              return 0;
+            });
+    var blob =
+        new Blob(
+            BlobId.compute(content),
+            directory.resolve("prefix"),
+            file,
+            new SpareFiles(directory),
+            writeFailures::add,
+            work);
+    assertThat(blob.verify(false)).isTrue();
+
+    blocksNextOperation.set(true);
+    Future<Boolean> rehash = Futures.startTask(() -> blob.verify(true));
+    hasStarted.await();
+    try {
+      assertThat(Futures.startTask(() -> blob.verify(false)).get(30, TimeUnit.SECONDS)).isTrue();
+    } finally {
+      mayContinue.countDown();
+    }
+    assertThat(rehash.get()).isTrue();
   }
 
   @Test
