@@ -18,9 +18,11 @@ final class ModelPrefetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(ModelPrefetcher.class);
 
   private final SiteContext site;
+  private final SiteTasks tasks;
   private @Nullable Thread thread;
 
-  ModelPrefetcher(SiteContext site) {
+  ModelPrefetcher(SiteContext site, SiteTasks tasks) {
+    this.tasks = tasks;
     this.site = site;
   }
 
@@ -55,9 +57,12 @@ final class ModelPrefetcher {
   private void prefetchVersion(SignedVersion signed) throws InterruptedException {
     try {
       Version version = VersionSignatures.verify(signed, site.config().getRoster());
-      BlobRef model = site.selectModelFile(version, Versions.getTrainingModel(version));
-      site.models()
-          .prefetchModel(version, model, ModelCache.createSource(site.upstream(), version));
+      SiteContext task = tasks.findReadyContext(version.getTask().getId()).orElse(null);
+      if (task != null) {
+        BlobRef model = task.selectModelFile(version, Versions.getTrainingModel(version));
+        task.models()
+            .prefetchModel(version, model, ModelCache.createSource(site.upstream(), version));
+      }
     } catch (IOException | RuntimeException failure) {
       if (Thread.interrupted()) {
         throw new InterruptedException();

@@ -1,9 +1,11 @@
 package org.nareva.cli.audit;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import org.nareva.audit.AuditState;
@@ -12,6 +14,7 @@ import org.nareva.audit.AuditState.VersionEntry;
 import org.nareva.audit.Auditor;
 import org.nareva.cli.common.Output;
 import org.nareva.config.Roster;
+import org.nareva.config.Task;
 import org.nareva.privacy.Accountant;
 
 /** The result of a successful audit, in the form that {@code audit --json} prints. */
@@ -26,7 +29,13 @@ public record AuditSummary(
     double delta,
     List<OperatorVersion> operatorVersions,
     List<AuditState.Restore> restores,
-    @Nullable Site site) {
+    @Nullable Site site,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TaskRecords> tasks) {
+  /**
+   * {@code records} has the number of each version's record, by which the other fields name
+   * versions.
+   */
+  record TaskRecords(String id, List<Integer> records) {}
 
   /** A version whose model an operator chose: a supplied file, or a copy of an earlier version. */
   record OperatorVersion(int version, String weightsSha256, @Nullable Integer copyOf) {}
@@ -57,7 +66,16 @@ public record AuditSummary(
         delta,
         operatorVersions,
         state.getRestores().stream().map(restore -> omitReturnedVersions(restore, state)).toList(),
-        siteId == null ? null : createSite(state, siteId, delta));
+        siteId == null ? null : createSite(state, siteId, delta),
+        listTasks(state));
+  }
+
+  private static List<TaskRecords> listTasks(AuditState state) {
+    Map<String, List<Integer>> numbers = state.getTasks().getNumbers();
+    return numbers.entrySet().stream()
+        .filter(_ -> numbers.size() > 1)
+        .map(task -> new TaskRecords(Task.formatName(task.getKey()), task.getValue()))
+        .toList();
   }
 
   private static AuditState.Restore omitReturnedVersions(
@@ -82,6 +100,14 @@ public record AuditSummary(
         Output.toSingleLine(
             "%s: versions 0 to %d are verified, %d of them in this audit."
                 .formatted(federation, latestVersion, newVersionCount)));
+    if (!tasks.isEmpty()) {
+      out.println("This report numbers the records of all tasks together.");
+    }
+    for (TaskRecords task : tasks) {
+      out.printf(
+          "Task %s: its versions 0 to %d are records %s.%n",
+          task.id(), task.records().size() - 1, formatRanges(task.records()));
+    }
     out.printf("The hash of version %d is %s.%n", latestVersion, latestHash);
     out.printf(
         "%d sites have contributed. The highest spend is epsilon %s at delta %s.%n",

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import org.nareva.cli.common.ClientOptions;
+import org.nareva.cli.common.TaskOptions;
 import org.nareva.config.NodeConfig;
 import org.nareva.derivation.ModelDescriptions;
 import org.nareva.model.ModelDescription;
@@ -28,7 +28,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class DeclareModelCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
-  @Mixin ClientOptions options;
+  @Mixin TaskOptions options;
 
   @Parameters(index = "1", paramLabel = "FILE", description = "A file of the built-in model.")
   Path modelFile;

@@ -5,16 +5,20 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.nareva.cli.common.Output;
+import org.nareva.config.ConfigException;
 import org.nareva.config.NodeConfig;
+import org.nareva.config.Task;
 import org.nareva.records.ColumnProfile;
 import org.nareva.records.RecordsInput;
 import org.nareva.records.Snapshot;
 import org.nareva.records.TableImport;
 import org.nareva.site.records.SnapshotStore;
+import org.nareva.site.records.TaskDirectories;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -80,7 +84,36 @@ final class ImportCommand implements Callable<Integer> {
               : ", which " + Snapshot.SKIPPED_ROWS_NAME + " lists");
     }
     out.println("Snapshot: " + store.getLink());
+    importForTasks(config, input);
     return ExitCode.OK;
+  }
+
+  /** Each task has its own snapshot, of its own columns. */
+  private void importForTasks(NodeConfig config, RecordsInput input) throws IOException {
+    List<String> failures = new ArrayList<>();
+    for (Task task : TaskDirectories.listTasks(config)) {
+      NodeConfig selected = config.selectTask(task);
+      var store = new SnapshotStore(selected);
+      if (selected.getRoster().getSettings().records() == null && selected.getTrainer().isEmpty()) {
+        continue; // The site has left this task, or declines it.
+      }
+      try {
+        boolean sharesSource = selected.getRecords().equals(config.getRecords());
+        var _ =
+            store.importAttended(
+                sharesSource ? input : new RecordsInput.File(store.getSource()), _ -> {});
+        spec.commandLine()
+            .getOut()
+            .println("Snapshot of task " + task.getId() + ": " + store.getLink());
+      } catch (IOException | ConfigException failure) {
+        // Its previous snapshot may hold withdrawn patients.
+        store.deleteSnapshot();
+        failures.add("task " + task.getId() + " now has no records: " + failure.getMessage());
+      }
+    }
+    if (!failures.isEmpty()) {
+      throw new IllegalArgumentException(String.join("; ", failures));
+    }
   }
 
   private RecordsInput createInput(Path configuredSource) throws IOException {

@@ -47,6 +47,7 @@ import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.ServedVersions;
 import org.nareva.aggregator.state.StoragePolicy;
+import org.nareva.aggregator.state.TaskOpenings;
 import org.nareva.aggregator.unmasking.KeyHolders;
 import org.nareva.aggregator.unmasking.KeyUsageReporter;
 import org.nareva.aggregator.unmasking.ShareRelay;
@@ -117,6 +118,8 @@ public final class NationalRole implements TierRole {
   private long lastConfirmedNanos;
 
   private DeliveryOutage deliveryOutage = new DeliveryOutage();
+
+  private volatile TaskOpenings taskOpenings = new TaskOpenings();
 
   /** Null unless the last decision was about a round with a spec. */
   private volatile @Nullable NationalTally tally;
@@ -372,7 +375,8 @@ public final class NationalRole implements TierRole {
             Assignments.dropStaleReports(round, liveness),
             getOpenedAtNanos(timed),
             replica.recoveryGrace.adjustPhaseStart(inPhaseSinceNanos),
-            clock);
+            clock,
+            taskOpenings);
     if (!StoragePolicy.isBeforeSpec(round)) {
       nextTally =
           new NationalTally(
@@ -456,6 +460,7 @@ public final class NationalRole implements TierRole {
     tally = null;
     deliveryOutage = new DeliveryOutage();
     availabilities.clear();
+    taskOpenings = new TaskOpenings();
   }
 
   @Override

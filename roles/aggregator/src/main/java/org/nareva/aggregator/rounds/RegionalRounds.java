@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -31,6 +32,7 @@ import org.nareva.aggregator.unmasking.ShareForwarder;
 import org.nareva.aggregator.unmasking.SummarySender;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Open;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.WastedRounds;
 import org.nareva.client.Blobs;
@@ -43,6 +45,7 @@ import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.SiteHeader;
+import org.nareva.documents.Versions;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.BlobRef;
@@ -53,6 +56,7 @@ import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBundle;
+import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.SpendRecord;
 import org.nareva.replication.PayloadWriter;
 import org.nareva.storage.BlobId;
@@ -67,6 +71,8 @@ public class RegionalRounds implements RoundRole {
 
   /** Below the timeout of the site's own call, which waits for the result. */
   private static final Duration SPEND_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final Duration BASE_TIMEOUT = Duration.ofSeconds(15);
 
   /** These attempts take about 10 s, in which a healthy peer takes over the leadership. */
   private static final int OPENING_FAILURE_LIMIT = 10;
@@ -378,7 +384,7 @@ public class RegionalRounds implements RoundRole {
         national.download(model, writer.getOffset(), writer::write);
       }
       writer.finish();
-      Command open = RegionalPolicy.createOpening(replica.getRound(), getInputs());
+      Command open = addTaskBase(RegionalPolicy.createOpening(replica.getRound(), getInputs()));
       if (open.getRound() == fetch.round()) {
         replica.verifySpecOf(open);
         replica.commit(open, List.of(id));
@@ -391,5 +397,17 @@ public class RegionalRounds implements RoundRole {
       modelLock.unlock();
       replica.applied.stateChanged.raise();
     }
+  }
+
+  /** The national view has the newest record, which may be of another task than the round. */
+  private Command addTaskBase(Command command) throws InterruptedException {
+    Open open = command.getOpen();
+    long number = open.getTask().getBaseNumber();
+    if (!open.hasTask()
+        || Versions.parse(open.getBaseVersion().getRecord()).getNumber() == number) {
+      return command;
+    }
+    SignedVersion base = national.getSignedVersion(OptionalLong.of(number), BASE_TIMEOUT);
+    return command.toBuilder().setOpen(open.toBuilder().setBaseVersion(base)).build();
   }
 }

@@ -13,6 +13,7 @@ import org.nareva.aggregator.group.RosterUpdates;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.SpendRecords;
+import org.nareva.aggregator.state.Tasks;
 import org.nareva.aggregator.v1.CommittedRoster;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
@@ -27,6 +28,7 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SpendRecord;
 import org.nareva.protocol.v1.SpendRequest;
+import org.nareva.protocol.v1.UnrecordedRounds;
 
 /** The national leader's handlers for recording and reading the sites' spends. */
 public final class SpendRegistry {
@@ -84,6 +86,14 @@ public final class SpendRegistry {
                     .max()
                     .orElse(0))
             .toBuilder();
+    // A task's first record is certified before its first round, so no restore loses a task.
+    for (UnrecordedRounds.Builder rounds : record.getUnrecordedBuilderList()) {
+      rounds.setMaxCost(
+          Math.max(
+              rounds.getMaxCost(),
+              Tasks.getHighestAllowance(state, replica.getRoster(), rounds.getLastRound())));
+    }
+    record.setMaxTaskCost(Tasks.getHighestAllowance(state, replica.getRoster(), Long.MAX_VALUE));
     if (record.getHeadersCount() == 0 && record.getUnrecordedCount() > 0) {
       format1Headers.findHeader(state, replica.getPayloads(), siteId).ifPresent(record::addHeaders);
     }
