@@ -14,10 +14,6 @@ import java.util.List;
  */
 final class CompilerOptions {
   private static final String QUIET = "-XX:CompileCommand=quiet";
-
-  /** Once C2 has compiled one by itself, it calls it, and allocates every vector that it passes. */
-  private static final String INLINE_LANES = "-XX:CompileCommand=inline,org/nareva/masking/Lanes.*";
-
   private static final int DEFAULT_C2_NODE_LIMIT = 80_000;
 
   /** C1 compiles early, since interpreted code is slowest when a thread wakes with cold caches. */
@@ -78,8 +74,8 @@ final class CompilerOptions {
           "sun/nio/ch/FileChannelImpl.read",
           "sun/nio/ch/FileChannelImpl.write");
 
-  /** The loops over one block. Inlined, each would be compiled again for every caller. */
-  private static final List<String> SITE_LOOP_METHODS =
+  /** The loops over one block. Inlined, each would be compiled again for every caller, and could exhaust its node budget, after which every SIMD vector is allocated. */
+  private static final List<String> LOOP_METHODS =
       List.of(
           "*Block*",
           "*Range*",
@@ -143,22 +139,27 @@ final class CompilerOptions {
     options.addAll(EARLY_C1_OPTIONS);
     NATIONAL_C1_CLASSES.forEach(pattern -> options.add(createNodeLimit(pattern, 1)));
     GENERATED_CLASSES.forEach(pattern -> options.add(createNodeLimit(pattern, 1)));
-    options.add(INLINE_LANES);
+    options.addAll(createLoopOptions());
     return options;
   }
 
   /** Profiles stay on: the masking code needs them. */
   static List<String> createForSite() {
-    List<String> options = new ArrayList<>(List.of(QUIET, INLINE_LANES, createNodeLimit("*", 1)));
+    List<String> options = new ArrayList<>(List.of(QUIET, createNodeLimit("*", 1)));
     options.addAll(EARLY_C1_OPTIONS);
     // The last matching pattern applies.
     SITE_C2_CLASSES.forEach(
         pattern -> options.add(createNodeLimit(pattern, DEFAULT_C2_NODE_LIMIT)));
     GENERATED_CLASSES.forEach(pattern -> options.add(createNodeLimit(pattern, 1)));
     SITE_LIBRARY_METHODS.forEach(method -> options.add("-XX:CompileCommand=dontinline," + method));
-    SITE_LOOP_METHODS.forEach(
-        method -> options.add("-XX:CompileCommand=dontinline,org/nareva/*." + method));
+    options.addAll(createLoopOptions());
     return options;
+  }
+
+  private static List<String> createLoopOptions() {
+    return LOOP_METHODS.stream()
+        .map(method -> "-XX:CompileCommand=dontinline,org/nareva/*." + method)
+        .toList();
   }
 
   private static String createNodeLimit(String classPattern, int nodeLimit) {
