@@ -77,7 +77,10 @@ final class CompilerOptions {
           "sun/nio/ch/FileChannelImpl.read",
           "sun/nio/ch/FileChannelImpl.write");
 
-  /** The loops over one block. Inlined, each would be compiled again for every caller, and could exhaust its node budget, after which every SIMD vector is allocated. */
+  /**
+   * The loops over one block. Inlined, each would be compiled again for every caller, and could
+   * exhaust its node budget, after which every SIMD vector is allocated.
+   */
   private static final List<String> LOOP_METHODS =
       List.of(
           "*Block*",
