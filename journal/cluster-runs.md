@@ -28,3 +28,40 @@ The same round costs about 1,250 CPU seconds on one saturated machine, so half o
 | From the last seal to a reader | 1.1 to 1.9 s |
 
 Steal time moved a leadership 27 times in five rounds.
+
+## Power loss at `2119911e`
+
+`external-faults.json` with 50 rounds and 3 national replicas ran on 12 machines of 32 cores in all. Each loss killed the programs without closing their connections, and dropped the unsynced writes of their data directories.
+Every promise held, and no operator acted. A healthy round took 5.3 to 7.2 s.
+
+| Lost power, for 5 or 6 s and a start of about 6 s | That round |
+| --- | --- |
+| All replicas of one region | 16.0 s, with every site |
+| All replicas of two regions of three | 9.8 s, with every site |
+| One region, for 25 s | 15.8 s at its standby, with every site. It took its sites back 4 rounds later. |
+| All 36 sites | 20.3 s, with 33 of 35 |
+| All 7 key holders; the same with the whole national group | Refused, with 36 wasted releases each, because round keys are only in memory. The next round was saved, and no version was lost. |
+
+## `transformer.json` on paper
+
+A site needs 880 MB of disk while it applies a delta, a regional replica 165 MB for each site and 1.3 GB, and a national one 13 GB. The machines have 24 GB free. So 2,000 sites need 100 hosts, and 150 replicas 75.
+A site's 4 CPU seconds give 80 s a host, or 20 s on 4 cores. With the national hosts that is about 600 cores, for 25 minutes. A straggler uploads 165 MB in 132 s.
+
+**That plan was wrong for the regions.** At `7a244637` their hosts had 2 cores, and the network's tunnel uses a machine's own cores. Each leader's host was saturated at 55 to 110 MB/s in and as much out, while the sites' hosts were 87% idle.
+Every site had paid after about 15 s, 46 regions sealed between 175 and 210 s, and round 1 took 418 s, with 1,806 sites. The run was stopped in round 2, so its history was not checked.
+
+The last 170 s were the product's fault. Steal time moved the largest region's leadership after 116 s, the starved successor was silent for 6 s, and the national tier gave the region to its standby.
+That discarded 76 partial uploads, and the standby was saturated too. The region moved home at 306 s, and sealed at 410.
+
+## `all-hospitals.json` at `363c6d7a`
+
+6,100 sites and 300 regions ran on 139 hosts of 8 cores: 5 national with 20 ms of delay, 80 regional, 50 for sites and 4 for key holders. The period was 40 s. The cluster was held for 6 minutes.
+Every promise held, and every eligible site was included. The rounds took 21.6, 30.1 and 20.7 s, against a required 15.
+
+| Round | Median and last seal, s | What was last |
+| --- | --- | --- |
+| 1 | 9.7, 17.5 | The slowest hosts took 10 s for the releases of their 122 sites, against a median release at 2.3 s. |
+| 2, with a third offline | 10.7, 27.2 | The check-in waited 3 s. Connections to two hosts stalled, and four regions moved to standbys. Half of the summaries were accepted only 10 s or more after their seals. |
+| 3, with a national failover | 8.3, 14.4 | Releases until 8.3 s; then 6.3 s from the last seal to a reader |
+
+Steal time moved a leadership 219 times.
