@@ -1,9 +1,9 @@
 package org.nareva.config;
 
-import com.google.common.base.Supplier;
-import com.google.common.base.Suppliers;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import com.google.common.base.Supplier;
+import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
@@ -96,7 +96,8 @@ public final class Roster {
   private final @Nullable Task task;
   private final boolean isTaskAuthorized;
   private final Cache<Signed, Roster> taskViews;
-  private final Supplier<Optional<String>> taskConflict = Suppliers.memoize(this::computeTaskConflict);
+  private final Supplier<Optional<String>> taskConflict =
+      Suppliers.memoize(this::computeTaskConflict);
 
   private Roster(
       Signed signed, RosterDocument document, RootKeyChain rootKeys, List<Revocation> enforced) {
@@ -229,9 +230,13 @@ public final class Roster {
   private Optional<String> computeTaskConflict() {
     int limit = base.settings.getMaxTaskDimension(settings);
     try {
-      ConfigException.require(isTaskAuthorized, "no operator of roster %d has signed the task", version);
       ConfigException.require(
-          settings.dimension() <= limit, "the task's dimension is %d, but the nodes' heaps allow %d", settings.dimension(), limit);
+          isTaskAuthorized, "no operator of roster %d has signed the task", version);
+      ConfigException.require(
+          settings.dimension() <= limit,
+          "the task's dimension is %d, but the nodes' heaps allow %d",
+          settings.dimension(),
+          limit);
       settings.requireCalibration(sizeClasses);
       return Optional.empty();
     } catch (ConfigException e) {

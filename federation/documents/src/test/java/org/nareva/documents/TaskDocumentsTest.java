@@ -1,40 +1,44 @@
 package org.nareva.documents;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
-import org.nareva.protocol.v1.BlobRef;
-import org.nareva.privacy.Budget;
-import com.google.protobuf.ByteString;
-import java.time.Duration;
-import org.nareva.config.EnrolmentRequest;
-import org.nareva.config.FederationDirectory;
-import org.nareva.protocol.v1.Header;
-import java.io.IOException;
-import java.time.Instant;
-import tools.jackson.databind.json.JsonMapper;
-import java.util.List;
-import org.nareva.config.NodeDirectory;
-import java.nio.file.Path;
-import org.nareva.protocol.v1.Reason;
-import org.nareva.config.RootKey;
-import org.nareva.config.Roster;
-import org.nareva.config.RosterDraft;
-import org.nareva.protocol.v1.RoundTask;
-import org.nareva.config.Schedule;
-import org.nareva.config.Settings;
-import org.nareva.protocol.v1.Signed;
-import org.nareva.config.Task;
-import org.nareva.config.TaskKind;
-import org.nareva.protocol.v1.TaskPosition;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.nareva.documents.testing.TestFederation;
-import org.nareva.protocol.v1.Version;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nareva.documents.testing.TestFederation.assertRefused;
 
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.config.EnrolmentRequest;
+import org.nareva.config.FederationDirectory;
+import org.nareva.config.NodeDirectory;
+import org.nareva.config.RootKey;
+import org.nareva.config.Roster;
+import org.nareva.config.RosterDraft;
+import org.nareva.config.Schedule;
+import org.nareva.config.Settings;
+import org.nareva.config.Task;
+import org.nareva.config.TaskKind;
+import org.nareva.documents.testing.TestFederation;
+import org.nareva.privacy.Budget;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundTask;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.TaskPosition;
+import org.nareva.protocol.v1.Version;
+import tools.jackson.databind.json.JsonMapper;
+
 class TaskDocumentsTest {
-  private static final Version BASE = Version.newBuilder().setWeights(BlobRef.newBuilder().setHash(TestFederation.MODEL_HASH)).build();
+  private static final Version BASE =
+      Version.newBuilder()
+          .setWeights(BlobRef.newBuilder().setHash(TestFederation.MODEL_HASH))
+          .build();
   private static final long FIRST_ROUND = 3;
 
   @TempDir static Path directory;
@@ -60,9 +64,13 @@ class TaskDocumentsTest {
   @Test
   void aggregatorCannotInventChangeOrProlongATask() {
     Task task = signTask("operator");
-    Signed changed = task.signed().toBuilder().setBody(task.definition().toBuilder().setId("other").build().toByteString()).build();
+    Signed changed =
+        task.signed().toBuilder()
+            .setBody(task.definition().toBuilder().setId("other").build().toByteString())
+            .build();
 
-    assertRefused(Reason.INVALID_SIGNATURE, () -> verifySpec(signTask("national-0"), FIRST_ROUND, 1));
+    assertRefused(
+        Reason.INVALID_SIGNATURE, () -> verifySpec(signTask("national-0"), FIRST_ROUND, 1));
     assertRefused(Reason.INVALID_SIGNATURE, () -> verifySpec(Task.parse(changed), FIRST_ROUND, 1));
     assertRefused(Reason.INVALID_SPEC, () -> verifySpec(task, FIRST_ROUND - 1, 1));
     assertRefused(Reason.INVALID_SPEC, () -> verifySpec(task, 9, 3));
@@ -72,11 +80,19 @@ class TaskDocumentsTest {
   void headerMustNameItsTaskAndKeepItsShare() {
     RoundSpec spec = verifySpec(signTask("operator"), FIRST_ROUND, 1);
     Header unnamed = federation.createContribution(spec, "region-0-site-0", 0).getHeader();
-    Header valid = unnamed.toBuilder().setTaskId("study").setTotalSpent(9 * spec.getCost()).setTaskSpent(2 * spec.getCost()).build();
+    Header valid =
+        unnamed.toBuilder()
+            .setTaskId("study")
+            .setTotalSpent(9 * spec.getCost())
+            .setTaskSpent(2 * spec.getCost())
+            .build();
 
     assertThat(SiteHeader.verify(federation.signHeader(valid), spec, roster)).isEqualTo(valid);
-    for (Header header : List.of(unnamed, valid.toBuilder().setTaskSpent(3 * spec.getCost()).build())) {
-      assertRefused(Reason.INVALID_HEADER, () -> SiteHeader.verify(federation.signHeader(header), spec, roster));
+    for (Header header :
+        List.of(unnamed, valid.toBuilder().setTaskSpent(3 * spec.getCost()).build())) {
+      assertRefused(
+          Reason.INVALID_HEADER,
+          () -> SiteHeader.verify(federation.signHeader(header), spec, roster));
     }
   }
 
@@ -90,7 +106,12 @@ class TaskDocumentsTest {
 
     var renewal = new RosterDraft(root, nodes.getRosterFile());
     renewal.replaceMember(EnrolmentRequest.read(operator.renewKeys(expiry)));
-    assertThat(renewal.signRoster(directory.resolve("roster-2")).selectTask(definition).findTaskConflict()).isEmpty();
+    assertThat(
+            renewal
+                .signRoster(directory.resolve("roster-2"))
+                .selectTask(definition)
+                .findTaskConflict())
+        .isEmpty();
 
     var revocation = new RosterDraft(root, directory.resolve("roster-2"));
     revocation.revokeMember("operator");
@@ -102,15 +123,21 @@ class TaskDocumentsTest {
   @Test
   void recordCannotTakeAnotherPositionOrAnotherTasksModel() {
     List<ByteString> records = new ArrayList<>(List.of(BASE.toByteString()));
-    var addition = TaskPosition.newBuilder().setId("study").setDefinition(signTask("operator").signed());
+    var addition =
+        TaskPosition.newBuilder().setId("study").setDefinition(signTask("operator").signed());
     Version plain = TaskIndex.of(records).appendVersion(Version.newBuilder()).build();
     assertThat(plain.hasTask()).isFalse();
     records.add(plain.toByteString());
-    records.add(TaskIndex.of(records).appendVersion(Version.newBuilder().setTask(addition)).build().toByteString());
+    records.add(
+        TaskIndex.of(records)
+            .appendVersion(Version.newBuilder().setTask(addition))
+            .build()
+            .toByteString());
     TaskIndex index = TaskIndex.of(records);
 
     Version next = index.appendVersion(Version.newBuilder()).build();
-    assertThat(next.getTask()).isEqualTo(TaskPosition.newBuilder().setVersion(2).setParentNumber(1).build());
+    assertThat(next.getTask())
+        .isEqualTo(TaskPosition.newBuilder().setVersion(2).setParentNumber(1).build());
     assertThat(index.isExtendedBy(next)).isTrue();
     for (Version.Builder forged :
         List.of(
@@ -126,11 +153,20 @@ class TaskDocumentsTest {
   /** The task has two rounds, a tenth of the cap, and asks for a floor of 1. */
   private static Task signTask(String signerId) {
     Settings settings = Settings.create(50, new Budget(8, 1e-6, 2, 0.1), 1, Schedule.DEFAULT);
-    return Task.sign(federation.getNode(signerId), "study", TaskKind.TRAINING, settings, JsonMapper.shared().createObjectNode(), FIRST_ROUND);
+    return Task.sign(
+        federation.getNode(signerId),
+        "study",
+        TaskKind.TRAINING,
+        settings,
+        JsonMapper.shared().createObjectNode(),
+        FIRST_ROUND);
   }
 
   private static RoundSpec verifySpec(Task task, long round, long taskRound) {
-    RoundTask roundTask = RoundTask.newBuilder().setDefinition(task.signed()).setTaskRound(taskRound).build();
-    return RoundSpec.verify(RoundSpec.create(roster, round, roundTask, BASE, 8, federation.createRoundKeys(round)), roster);
+    RoundTask roundTask =
+        RoundTask.newBuilder().setDefinition(task.signed()).setTaskRound(taskRound).build();
+    return RoundSpec.verify(
+        RoundSpec.create(roster, round, roundTask, BASE, 8, federation.createRoundKeys(round)),
+        roster);
   }
 }

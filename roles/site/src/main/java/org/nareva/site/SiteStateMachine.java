@@ -204,7 +204,10 @@ public final class SiteStateMachine {
     return Math.min(ledger.totalSpent(), ledger.taskSpends().computeSpend(roster));
   }
 
-  /** The roster's cap does not bind a site, but a share of it does, since other tasks count on the rest. */
+  /**
+   * The roster's cap does not bind a site, but a share of it does, since other tasks count on the
+   * rest.
+   */
   private void checkTaskShare(LedgerState ledger) {
     Budget planned = roster.getSettings().budget();
     boolean hasShare = roster.findTask().isPresent() || planned.share() < 1;

@@ -24,7 +24,6 @@ import org.nareva.config.Address;
 import org.nareva.config.HttpConfig;
 import org.nareva.config.NodeConfig;
 import org.nareva.protocol.SoftwareVersion;
-import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;

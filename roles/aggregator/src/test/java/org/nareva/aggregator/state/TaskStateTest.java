@@ -1,29 +1,31 @@
 package org.nareva.aggregator.state;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
-import org.nareva.privacy.Budget;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
-import org.nareva.protocol.v1.Checkpoint;
-import org.nareva.aggregator.v1.Command;
-import org.nareva.protocol.v1.ControlRequest;
+import java.nio.file.Path;
 import java.time.Duration;
-import org.nareva.aggregator.v1.FinishRecovery;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.nio.file.Path;
-import org.nareva.protocol.v1.Reason;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.FinishRecovery;
 import org.nareva.aggregator.v1.RecoveryCommand;
 import org.nareva.config.Schedule;
 import org.nareva.config.Task;
-import org.nareva.protocol.v1.TaskChange;
 import org.nareva.documents.TaskIndex;
+import org.nareva.privacy.Budget;
+import org.nareva.protocol.v1.Checkpoint;
+import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.TaskChange;
 import org.nareva.protocol.v1.TaskState;
 import org.nareva.protocol.v1.TaskStatus;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import org.nareva.protocol.v1.Version;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** The first task has a period of 20 minutes, and max_rounds 3. */
 class TaskStateTest {
   private static TestRoster federation;
@@ -34,7 +36,10 @@ class TaskStateTest {
   @BeforeAll
   static void createRoster(@TempDir Path directory) {
     Duration timeout = Duration.ofMinutes(1);
-    federation = new TestRoster(directory, new Schedule(Duration.ofMinutes(20), timeout, timeout, null, null, 3, false));
+    federation =
+        new TestRoster(
+            directory,
+            new Schedule(Duration.ofMinutes(20), timeout, timeout, null, null, 3, false));
   }
 
   @Test
@@ -44,7 +49,13 @@ class TaskStateTest {
     long openedAtNanos = 0;
     for (int minute = 0; minute < 120; minute++) {
       long nowNanos = Duration.ofMinutes(minute).toNanos();
-      Optional<String> id = OpeningPolicy.findDueTask(national.state, federation.roster, openedAtNanos, openings, new PolicyClock(nowNanos));
+      Optional<String> id =
+          OpeningPolicy.findDueTask(
+              national.state,
+              federation.roster,
+              openedAtNanos,
+              openings,
+              new PolicyClock(nowNanos));
       if (id.isPresent()) {
         saveRound(id.get());
         openedAtNanos = nowNanos;
@@ -52,7 +63,9 @@ class TaskStateTest {
       }
     }
 
-    assertThat(rounds).containsExactly("fast 0", "main 1", "fast 7", "fast 14", "main 21", "fast 22", "fast 29", "main 41");
+    assertThat(rounds)
+        .containsExactly(
+            "fast 0", "main 1", "fast 7", "fast 14", "main 21", "fast 22", "fast 29", "main 41");
     assertThat(OpeningPolicy.findFinishCause(national.state, federation.roster)).isPresent();
   }
 
@@ -78,11 +91,15 @@ class TaskStateTest {
     addTask("lost", Duration.ZERO); // 5
     saveRound(Task.FIRST_ID); // 6
     for (long number : new long[] {4, 5}) {
-      national.apply(Commands.createRecovery(RecoveryCommand.newBuilder().setLoseFiles(number)).toBuilder());
+      national.apply(
+          Commands.createRecovery(RecoveryCommand.newBuilder().setLoseFiles(number)).toBuilder());
     }
 
-    FinishRecovery.Builder finish = RecoveryPolicy.planFinish(national.state, Checkpoint.getDefaultInstance(), 0, false).setTerm(1);
-    national.apply(Commands.createRecovery(RecoveryCommand.newBuilder().setFinish(finish)).toBuilder());
+    FinishRecovery.Builder finish =
+        RecoveryPolicy.planFinish(national.state, Checkpoint.getDefaultInstance(), 0, false)
+            .setTerm(1);
+    national.apply(
+        Commands.createRecovery(RecoveryCommand.newBuilder().setFinish(finish)).toBuilder());
     national.serveVersions();
 
     TaskIndex index = Tasks.getIndex(national.state);
@@ -100,7 +117,8 @@ class TaskStateTest {
     addTask("study", Duration.ZERO);
 
     assertThat(Tasks.getHighestAllowance(national.state, federation.roster, 0)).isZero();
-    assertThat(Tasks.getHighestAllowance(national.state, federation.roster, 1)).isEqualTo(new Budget(8, 1e-6, 5, 0.1).getAllowance());
+    assertThat(Tasks.getHighestAllowance(national.state, federation.roster, 1))
+        .isEqualTo(new Budget(8, 1e-6, 5, 0.1).getAllowance());
   }
 
   private void addTask(String id, Duration period) {
@@ -123,7 +141,10 @@ class TaskStateTest {
   }
 
   private ByteString appendVersion(Version.Builder version) {
-    return Tasks.getIndex(national.state).appendVersion(version.setFormatVersion(2)).build().toByteString();
+    return Tasks.getIndex(national.state)
+        .appendVersion(version.setFormatVersion(2))
+        .build()
+        .toByteString();
   }
 
   private Command.Builder createOpen(String id) {
@@ -133,6 +154,9 @@ class TaskStateTest {
   }
 
   private static Command.Builder createChange(String id, TaskState state) {
-    return Commands.forRound(0).setControl(ControlRequest.newBuilder().setChangeTask(TaskChange.newBuilder().setId(id).setState(state)));
+    return Commands.forRound(0)
+        .setControl(
+            ControlRequest.newBuilder()
+                .setChangeTask(TaskChange.newBuilder().setId(id).setState(state)));
   }
 }

@@ -1,14 +1,11 @@
 package org.nareva.aggregator.state;
 
-import java.time.Duration;
-import tools.jackson.databind.json.JsonMapper;
-import org.nareva.config.Task;
-import org.nareva.config.TaskKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.nareva.aggregator.v1.Command;
@@ -20,12 +17,15 @@ import org.nareva.config.Roster;
 import org.nareva.config.RosterDraft;
 import org.nareva.config.Schedule;
 import org.nareva.config.Settings;
+import org.nareva.config.Task;
+import org.nareva.config.TaskKind;
 import org.nareva.documents.RoundKeys;
 import org.nareva.documents.ShareSealing;
 import org.nareva.masking.Keystream;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
+import tools.jackson.databind.json.JsonMapper;
 
 /** A roster, by default of two regions of 10 sites. */
 final class TestRoster {
@@ -46,9 +46,16 @@ final class TestRoster {
 
   /** Signs a task of 5 rounds. */
   Task signTask(String id, Duration period) {
-    Schedule schedule = new Schedule(period, Duration.ofMinutes(1), Duration.ofMinutes(1), null, null, 0, false);
+    Schedule schedule =
+        new Schedule(period, Duration.ofMinutes(1), Duration.ofMinutes(1), null, null, 0, false);
     Settings settings = Settings.create(16, new Budget(8, 1e-6, 5, 0.1), MIN_SITES, schedule);
-    return Task.sign(directory.loadOperator(), id, TaskKind.TRAINING, settings, JsonMapper.shared().createObjectNode(), 1);
+    return Task.sign(
+        directory.loadOperator(),
+        id,
+        TaskKind.TRAINING,
+        settings,
+        JsonMapper.shared().createObjectNode(),
+        1);
   }
 
   /** Signs one successor for each of {@code roundCounts}, and returns the last. */

@@ -1,22 +1,24 @@
 package org.nareva.site.ledger;
 
-import org.junit.jupiter.api.BeforeAll;
-import org.nareva.privacy.Budget;
-import org.nareva.config.FederationFile;
-import org.nareva.protocol.v1.Header;
-import tools.jackson.databind.json.JsonMapper;
-import java.util.List;
-import org.nareva.config.NodeConfig;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.config.FederationFile;
+import org.nareva.config.NodeConfig;
 import org.nareva.config.Provisioner;
 import org.nareva.config.Schedule;
 import org.nareva.config.Settings;
-import org.nareva.protocol.v1.Signed;
 import org.nareva.config.Task;
 import org.nareva.config.TaskKind;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.nareva.privacy.Budget;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Signed;
+import tools.jackson.databind.json.JsonMapper;
+
 class TaskSpendsTest {
   private static final Budget BUDGET = new Budget(8, 1e-6, 10, 0.1);
   private static final long COST = BUDGET.getAllowance();
@@ -25,12 +27,19 @@ class TaskSpendsTest {
 
   @BeforeAll
   static void createFederation(@TempDir Path directory) {
-    operator = Provisioner.create(FederationFile.createLocal(createSettings(), List.of(8), 1, 1), directory).loadOperator();
+    operator =
+        Provisioner.create(
+                FederationFile.createLocal(createSettings(), List.of(8), 1, 1), directory)
+            .loadOperator();
   }
 
   @Test
   void intactLedgerKnowsEachTasksSpend() {
-    LedgerState state = LedgerState.EMPTY.withEntry(createEntry(1, "", 1, 0)).withEntry(createEntry(2, "a", 2, 1)).withEntry(createEntry(3, "a", 3, 2));
+    LedgerState state =
+        LedgerState.EMPTY
+            .withEntry(createEntry(1, "", 1, 0))
+            .withEntry(createEntry(2, "a", 2, 1))
+            .withEntry(createEntry(3, "a", 3, 2));
 
     assertThat(state.taskSpends().computeSpend(operator.getRoster())).isEqualTo(COST);
     assertThat(computeSpend(state, "a", 2)).isEqualTo(2 * COST);
@@ -47,13 +56,22 @@ class TaskSpendsTest {
     assertThat(computeSpend(state, "late", 6)).isEqualTo(3 * COST);
     assertThat(computeSpend(state, "new", 9)).isZero();
 
-    var doubt = new SpendDoubt(9, 10, 10 * COST, "2027-01-01T00:00:00Z", SpendDoubt.Resolution.ACCEPTED);
-    LedgerState accepted = state.withEntry(LedgerEntry.createAssumed("site", state.totalSpent(), doubt));
+    var doubt =
+        new SpendDoubt(9, 10, 10 * COST, "2027-01-01T00:00:00Z", SpendDoubt.Resolution.ACCEPTED);
+    LedgerState accepted =
+        state.withEntry(LedgerEntry.createAssumed("site", state.totalSpent(), doubt));
     assertThat(computeSpend(accepted, "a", 1)).isEqualTo(4 * COST);
   }
 
   private static long computeSpend(LedgerState state, String id, long firstRound) {
-    Task task = Task.sign(operator, id, TaskKind.TRAINING, createSettings(), JsonMapper.shared().createObjectNode(), firstRound);
+    Task task =
+        Task.sign(
+            operator,
+            id,
+            TaskKind.TRAINING,
+            createSettings(),
+            JsonMapper.shared().createObjectNode(),
+            firstRound);
     return state.taskSpends().computeSpend(operator.getRoster().selectTask(task.signed()));
   }
 
@@ -64,7 +82,17 @@ class TaskSpendsTest {
   /** The counts are in releases. */
   private static LedgerEntry createEntry(long round, String taskId, int totalCount, int taskCount) {
     Header header =
-        Header.newBuilder().setRound(round).setCost(COST).setTotalSpent(totalCount * COST).setTaskId(taskId).setTaskSpent(taskCount * COST).build();
-    return new LedgerEntry(LedgerEntry.Origin.ADOPTED, Signed.newBuilder().setBody(header.toByteString()).build(), "", null);
+        Header.newBuilder()
+            .setRound(round)
+            .setCost(COST)
+            .setTotalSpent(totalCount * COST)
+            .setTaskId(taskId)
+            .setTaskSpent(taskCount * COST)
+            .build();
+    return new LedgerEntry(
+        LedgerEntry.Origin.ADOPTED,
+        Signed.newBuilder().setBody(header.toByteString()).build(),
+        "",
+        null);
   }
 }

@@ -1,11 +1,11 @@
 package org.nareva.client.status;
 
-import java.util.Set;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.NodeStatuses;
 import org.nareva.config.Member;
@@ -85,7 +85,8 @@ public record SiteStatus(
         region.getRecentRoundsList().reversed().stream()
             .filter(result -> result.containsRefusedChildren(id))
             .filter(
-                result -> !ROUTINE_REASONS.contains(result.getRefusedChildrenOrThrow(id).getReason()))
+                result ->
+                    !ROUTINE_REASONS.contains(result.getRefusedChildrenOrThrow(id).getReason()))
             .findFirst();
     SiteBudget reported = contact.getBudget();
     long totalSpent = Math.max(history.getTotalSpent(), reported.getTotalSpent());
@@ -147,5 +148,6 @@ public record SiteStatus(
   }
 
   /** These show no problem of the site. */
-  public static final Set<Reason> ROUTINE_REASONS = Set.of(Reason.FAULT_SEARCH, Reason.TASK_NOT_JOINED);
+  public static final Set<Reason> ROUTINE_REASONS =
+      Set.of(Reason.FAULT_SEARCH, Reason.TASK_NOT_JOINED);
 }
