@@ -39,7 +39,7 @@ class TasksTest {
       federation.requireAudit("audit.json");
 
       // While the federation is paused, so that the order of the rounds is known.
-      assertThat(runCommand("pause", federation.path).status()).isZero();
+      assertThat(runCommand("pause", federation.path, "--timeout=120").status()).isZero();
       Path monthly =
           federation.writeTask("monthly", 2, READMISSION + ", numeric = ['age', 'stay']");
       federation.requireSuccess("task", "add", monthly, "--id=february", "--from=main");
