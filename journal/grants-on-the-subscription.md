@@ -1,0 +1,47 @@
+# Grants on the subscription
+
+## Problem
+
+`overload.json` took 60 to 120 s a round. A grant was a call of its own, with a commit. It was denied whenever the region's lease had expired on its way, and the site then polled.
+So the work for a site grew with the round's length, which grew with that work.
+
+A CPU profile of 6 regions of 139 (`3dfdb2ab`, async-profiler, 3 cores shared with other builds, round 2) was flat: 47 ms for each contribution at the sites, 28 at the regions,
+15 at the national replicas and 12 at the key holders. Public-key work was about 10 ms of that. The rest was messages, thread hand-offs and compilation.
+
+| For one contribution, from the code | Before | After |
+| --- | --- | --- |
+| The site's calls | Download, Reserve, Upload, and a RequestGrant for each denial and expiry | Download, Reserve, Upload |
+| Probes while a call waits | Every replica, after 0.7 s and then 1 to 5 times a second | After 3, 6 and 12 s, unless the connection is silent |
+| Reports outside the heartbeats | Built, budget, finished, check-in | Request, built, check-in; one more for each expired grant |
+| Regional commands | Reserve, accept, and a grant for each request that passed its first check | Reserve, accept, grant |
+| The region's calls and reports to the national tier | Headers, receipts, and a report for each built and each accepted site | Headers and receipts |
+| Public-key operations | Site: 7 encapsulations, 7 verified keys, 1 signature. Region and national leader: 1 verification each. Each holder: 1 verification, 1 decapsulation. | The same |
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Keep the call, and let it wait at the region | Rejected on paper: a call in progress has a timer at both ends every 200 ms, a liveness frame every 400 ms, and probes. Waiting would still cost by the second. |
+| Push every renewed lease to every waiting site | Rejected on paper: 4 messages a second for each site. |
+| The request in the heartbeats, the grant in the acknowledgements, and one push when a denied request can be granted | Chosen. It is the mechanism of the region's lease, and `grant.pml` already allowed any delay. |
+| Renew without any commit | Rejected: after a majority's disks hang, the leader would renew for the 10 s that it needs to notice. |
+| Renew while any entry was committed in the last 1.8 s | Chosen. Under load that always holds. Otherwise one commit serves all waiting sites. |
+| Commit the grantees with the spec | Not built: `status` and the count of wasted rounds need to know who may have paid. |
+| Estimate the clock offset from the fastest recent report, to regain the uplink's delay | Not built: a suspended machine would invalidate the estimate. |
+
+The request stays in the report until the release's fixed time has passed, since an earlier withdrawal would show when the payload was complete.
+
+## Other work that grew with the delay
+
+| Cause | Change |
+| --- | --- |
+| A site's search for a standby began as soon as it announced a shorter interval than its last, and opened a TLS context for each poll: 8% of the sites' CPU in one profile | It counts from the unanswered report, and keeps its channels. |
+| An acknowledgement that took 0.7 s started probes of all replicas | The limit is 3 times the recent delay, up to 2 s. |
+| Every site redialled a killed replica for as long as it was down | A channel without calls becomes idle. |
+| Each evaluation of a region's policy parsed every site's header: 28% of its leader loop | The rounds are cached. |
+
+## A dropout in mid-upload
+
+On 97 machines, one round of `main.json` sealed its largest region at 9.3 s, although the last receipt was at 7.7 s. A straggler had dropped out at about 4.5 s, and its timeout had
+grown by the paced interval of 1.5 s that it had announced. That margin is for a site that notices an outage only at its next heartbeat. One that uploads notices at once, so it now loses up to 1.5 s of it.
+Dropping the whole interval was rejected: with 8 s, a site whose upload waits for the region would look silent.
