@@ -6,7 +6,7 @@
 So the work for a site grew with the round's length, which grew with that work.
 
 A CPU profile of 6 regions of 139 (`3dfdb2ab`, async-profiler, 3 cores shared with other builds, round 2) was flat: 47 ms for each contribution at the sites, 28 at the regions,
-15 at the national replicas and 12 at the key holders. Public-key work was about 10 ms of that. The rest was messages, thread hand-offs and compilation.
+15 at the national replicas and 12 at the key holders. Public-key work was about 8 ms of that. The rest was messages, thread hand-offs and compilation.
 
 | For one contribution, from the code | Before | After |
 | --- | --- | --- |
