@@ -7,6 +7,7 @@ import static org.nareva.documents.testing.TestFederation.assertRefused;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -129,7 +130,7 @@ class RoundSpecTest {
 
   @Test
   void refusesOversizedSpec() {
-    ByteString oversized = spec.getBytes().concat(spec.getBytes());
+    ByteString oversized = ByteString.copyFrom(Collections.nCopies(6, spec.getBytes()));
 
     assertRefused(Reason.MALFORMED, () -> RoundSpec.verify(oversized, roster));
   }

@@ -74,6 +74,7 @@ public final class AuditState {
 
   private final List<VersionEntry> versions;
   private final SortedMap<String, SiteEntry> sites;
+  private final AuditedTasks tasks;
   private final List<Restore> restores;
   private final NavigableSet<Long> lostVersions;
 
@@ -85,6 +86,7 @@ public final class AuditState {
 
   AuditState(
       List<VersionEntry> versions,
+      Map<String, List<Integer>> numbersByTask,
       Map<String, SiteEntry> sites,
       List<Restore> restores,
       Collection<Long> lostVersions,
@@ -95,11 +97,12 @@ public final class AuditState {
     this.lostVersions = new TreeSet<>(lostVersions);
     this.signingRosterVersion = signingRosterVersion;
     this.versions = new ArrayList<>(versions);
+    tasks = new AuditedTasks(versions.size(), numbersByTask);
     this.sites = new TreeMap<>(sites);
   }
 
   static AuditState createEmpty() {
-    return new AuditState(List.of(), Map.of(), List.of(), List.of(), 0, ByteString.EMPTY);
+    return new AuditState(List.of(), Map.of(), Map.of(), List.of(), List.of(), 0, ByteString.EMPTY);
   }
 
   /** Returns the verified versions. An entry's index is its version number. */
@@ -110,6 +113,10 @@ public final class AuditState {
   /** Returns every site that a verified version lists, by id. */
   public SortedMap<String, SiteEntry> getSites() {
     return Collections.unmodifiableSortedMap(sites);
+  }
+
+  public AuditedTasks getTasks() {
+    return tasks;
   }
 
   public List<Restore> getRestores() {
@@ -158,6 +165,7 @@ public final class AuditState {
     long round = number == 0 ? 0 : versions.getLast().round();
     long rosterVersion = number == 0 ? 0 : versions.getLast().rosterVersion();
     Version record = next.record();
+    tasks.verifyPosition(record);
     if (next.kind() == Kind.TRAINED) {
       verifyRoundOrder(next, round);
       verifySpend(next.headers(), cap);
@@ -190,6 +198,7 @@ public final class AuditState {
             next.kind() == Kind.REPUBLISHED
                 ? verifyCopy(record.getRepublishedVersion(), weightsHash, stateHash)
                 : null));
+    tasks.addRecord(record.getTask().getId());
     for (Header header : next.headers()) {
       SiteEntry previous = sites.get(header.getSiteId());
       BitSet listedVersions = previous == null ? new BitSet() : previous.versions();

@@ -12,6 +12,7 @@ import java.util.Map;
 import org.nareva.audit.AuditState.Restore;
 import org.nareva.audit.AuditState.SiteEntry;
 import org.nareva.audit.AuditState.VersionEntry;
+import org.nareva.config.Task;
 import org.nareva.storage.DurableFiles;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -35,6 +36,7 @@ record StateFile(Path path, String federation, String rootPublicKey) {
       String federation,
       String rootPublicKey,
       List<VersionEntry> versions,
+      Map<String, List<Integer>> tasks,
       Map<String, Site> sites,
       List<Restore> restores,
       List<Long> lostVersions,
@@ -75,6 +77,7 @@ record StateFile(Path path, String federation, String rootPublicKey) {
         tree.path("restores")
             .forEach(restore -> restore.path("lost_versions").forEach(lostVersions::add));
       }
+      ((ObjectNode) tree).withObjectProperty("tasks");
       Content content = MAPPER.treeToValue(tree, Content.class);
       if (!federation.equals(content.federation())
           || !rootPublicKey.equals(content.rootPublicKey())) {
@@ -82,12 +85,13 @@ record StateFile(Path path, String federation, String rootPublicKey) {
       }
       return new AuditState(
           content.versions(),
+          content.tasks(),
           Maps.transformValues(content.sites(), Site::decodeEntry),
           content.restores(),
           content.lostVersions(),
           content.signingRosterVersion(),
           ByteString.copyFrom(Base64.getDecoder().decode(content.signingRoster())));
-    } catch (JacksonException | IllegalArgumentException e) {
+    } catch (JacksonException | IllegalArgumentException | IndexOutOfBoundsException e) {
       throw new IllegalArgumentException(
           "%s is not a state file of this audit (%s); name another file with --state to start from version 0"
               .formatted(path, e instanceof JacksonException ? "unreadable JSON" : e.getMessage()),
@@ -102,6 +106,7 @@ record StateFile(Path path, String federation, String rootPublicKey) {
             federation,
             rootPublicKey,
             state.getVersions(),
+            Maps.filterKeys(state.getTasks().getNumbers(), id -> !id.equals(Task.FIRST_ID)),
             Maps.transformValues(state.getSites(), Site::encodeEntry),
             state.getRestores(),
             List.copyOf(state.getLostVersions()),

@@ -2,6 +2,7 @@ package org.nareva.cli.model;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.nareva.documents.Versions;
 import org.nareva.model.hospital.RiskCalibration;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Version;
@@ -27,7 +28,7 @@ final class GetModelCommand extends VersionCommand {
         .getOut()
         .printf(
             "Saved version %d (round %d, %d sites, SHA-256 %s) to %s%n",
-            version.getNumber(),
+            Versions.getTaskVersion(version),
             version.getRound(),
             version.getSiteCount(),
             Hashes.toHex(version.getWeights().getHash()),

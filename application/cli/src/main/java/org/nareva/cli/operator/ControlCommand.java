@@ -9,7 +9,6 @@ import org.nareva.client.UnavailableException;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
 import org.nareva.config.Roster;
-import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.RegionWaiver;
 import picocli.CommandLine.Command;
@@ -61,22 +60,10 @@ abstract class ControlCommand implements Callable<Integer> {
       return ControlRequest.newBuilder().setSetPaused(true).build();
     }
 
-    /** The leader delays each reply while too few key holders store the pause. */
     @Override
     void awaitEffect(NodeConfig operator) throws InterruptedException {
-      ControlRequest request = createRequest(operator.getRoster());
-      long deadlineNanos = System.nanoTime() + options.getTimeout().toNanos();
-      try (GroupClient client = ClientOptions.openClient(operator)) {
-        while (client
-            .callLeader(AggregatorGrpc.getControlMethod(), request, options.getTimeout())
-            .getIsUnwitnessed()) {
-          if (System.nanoTime() - deadlineNanos > 0) {
-            throw new IllegalStateException(
-                "no further round opens, but too few key holders store the pause, so a restore of the"
-                    + " national group would undo it; repeat this command once 5 of them run");
-          }
-        }
-      }
+      options.sendWitnessedControl(
+          operator, createRequest(operator.getRoster()), "no further round opens");
     }
 
     @Override

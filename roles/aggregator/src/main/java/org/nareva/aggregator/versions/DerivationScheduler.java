@@ -11,12 +11,13 @@ import org.nareva.aggregator.group.Signal;
 import org.nareva.aggregator.serving.CachedFiles;
 import org.nareva.aggregator.state.Derivations;
 import org.nareva.aggregator.state.Rounds;
-import org.nareva.aggregator.transfers.KernelWarmUp;
+import org.nareva.aggregator.state.Tasks;
 import org.nareva.aggregator.unmasking.WarmUp;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.Summary;
 import org.nareva.client.Blobs;
+import org.nareva.documents.TaskIndex;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Version;
@@ -43,7 +44,6 @@ public final class DerivationScheduler implements AutoCloseable {
     this.replica = replica;
     this.deriver = deriver;
     warmUp = new WarmUp(replica);
-    KernelWarmUp.startOnce(replica.getRoster().getSettings().dimension());
     thread = Thread.ofPlatform().daemon().name("derivation").start(this::runDerivationLoop);
   }
 
@@ -98,7 +98,7 @@ public final class DerivationScheduler implements AutoCloseable {
     if (round.getPhase() == Phase.PHASE_SEALED) {
       deriver.parseManifest(Rounds.createManifest(round), replica.getRoster());
     } else {
-      int latestNumber = state.getVersionsCount() - 1;
+      int latestNumber = Tasks.getBaseNumber(state);
       boolean isOnHeap = deriver.derivedFiles.prepareStep(state);
       warmUp.startOnce(isOnHeap ? () -> deriver.derivedFiles.readState(state, latestNumber) : null);
     }
@@ -115,6 +115,11 @@ public final class DerivationScheduler implements AutoCloseable {
     CachedFiles cache = deriver.derivedFiles.cache;
     List<BlobRef> retainedFiles = new ArrayList<>(files);
     retainedFiles.add(Rounds.parseVersion(state.getVersions(count - 2)).getWeights());
+    for (TaskIndex.Entry task : Tasks.listOpenTasks(state, replica.getRoster())) {
+      retainedFiles.addAll(
+          Derivations.getDerivedModelFiles(
+              Rounds.parseVersion(state.getVersions(task.getLatestNumber()))));
+    }
     state.getVersionsList().subList(Math.max(0, count - RETAINED_DELTA_COUNT), count).stream()
         .map(Rounds::parseVersion)
         .filter(Version::hasDelta)

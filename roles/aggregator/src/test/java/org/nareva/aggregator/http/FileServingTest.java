@@ -78,7 +78,8 @@ class FileServingTest {
         new VersionSource() {
           @Override
           public SignedVersion getVersion(OptionalLong number) {
-            return SignedVersion.newBuilder().setRecord(version.toByteString()).build();
+            Version requested = version.toBuilder().setNumber(number.orElse(0)).build();
+            return SignedVersion.newBuilder().setRecord(requested.toByteString()).build();
           }
 
           @Override
