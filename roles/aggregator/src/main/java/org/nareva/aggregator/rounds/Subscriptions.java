@@ -1,5 +1,6 @@
 package org.nareva.aggregator.rounds;
 
+import org.nareva.aggregator.state.GrantPolicy;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
@@ -162,6 +163,7 @@ public final class Subscriptions {
     /** The request of the latest report, until an acknowledgement has granted or ended it. */
     private @Nullable GrantRequest openRequest;
 
+    private Grant sentGrant = Grant.getDefaultInstance();
     private long reportSentAtNanos;
     private long reportReceivedAtNanos;
 
@@ -206,7 +208,10 @@ public final class Subscriptions {
       }
       Grant answer = issuer.get().answerRequest(childId, request, reportReceivedAtNanos);
       openRequest = RefusedException.isRetryable(answer.getRefusal()) ? request : null;
-      return Optional.of(answer.toBuilder().setReportSentAtNanos(reportSentAtNanos).build());
+      sentGrant =
+          GrantPolicy.keepLongerGrant(
+              sentGrant, answer.toBuilder().setReportSentAtNanos(reportSentAtNanos).build());
+      return Optional.of(sentGrant);
     }
 
     /** Saves a region the wait for its next heartbeat. */

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.state;
 
+import org.nareva.protocol.v1.Grant;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -131,6 +132,17 @@ public final class GrantPolicy {
             .clearLeaseMillis()
             .setDenial("the national leader does not hear its peers")
             .build();
+  }
+
+  /** A renewal whose report was delayed would otherwise shorten the site's {@code previous} grant. */
+  public static Grant keepLongerGrant(Grant previous, Grant next) {
+    long gainNanos =
+        next.getReportSentAtNanos()
+            - previous.getReportSentAtNanos()
+            + Duration.ofMillis(next.getValidityMillis() - previous.getValidityMillis()).toNanos();
+    boolean isRenewal =
+        next.getRound() == previous.getRound() && !previous.hasRefusal() && !next.hasRefusal();
+    return isRenewal && gainNanos < 0 ? previous : next;
   }
 
   /** Returns the site's entry, unless nothing can make it pay in the requested round any more. */

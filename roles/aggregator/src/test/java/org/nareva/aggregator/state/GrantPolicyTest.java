@@ -3,6 +3,7 @@ package org.nareva.aggregator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import org.nareva.protocol.v1.Grant;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -75,6 +76,19 @@ class GrantPolicyTest {
     assertThat(decideGrant())
         .isInstanceOfSatisfying(
             Decision.Uncommitted.class, decision -> assertThat(decision.isRenewal()).isTrue());
+  }
+
+  @Test
+  void renewalNeverShortensAGrantButARefusalEndsIt() {
+    Grant first = Grant.newBuilder().setRound(1).setValidityMillis(1500).build();
+    Grant.Builder renewal = Grant.newBuilder().setRound(1).setReportSentAtNanos(250_000_000);
+
+    assertThat(GrantPolicy.keepLongerGrant(first, renewal.setValidityMillis(1249).build()))
+        .isEqualTo(first);
+    assertThat(GrantPolicy.keepLongerGrant(first, renewal.setValidityMillis(1251).build()))
+        .isEqualTo(renewal.build());
+    renewal.clearValidityMillis().getRefusalBuilder().setReason(Reason.ROUND_NOT_READY);
+    assertThat(GrantPolicy.keepLongerGrant(first, renewal.build())).isEqualTo(renewal.build());
   }
 
   @Test

@@ -230,9 +230,11 @@ public final class Ledger implements AutoCloseable {
                   current.totalSpent(),
                   cap));
     }
+    // On both sides of the entry's time, since a renewal can arrive at any instant.
+    boolean wasPermitted = mayPay.getAsBoolean();
     var entry =
         new LedgerEntry(Origin.DRAWN, signedHeader, Instant.now().toString(), null, training);
-    if (!mayPay.getAsBoolean()) {
+    if (!wasPermitted || !mayPay.getAsBoolean()) {
       return false;
     }
     appendEntry(entry, terms);
