@@ -40,6 +40,30 @@ The request stays in the report until the release's fixed time has passed, since
 | Every site redialled a killed replica for as long as it was down | A channel without calls becomes idle. |
 | Each evaluation of a region's policy parsed every site's header: 28% of its leader loop | The rounds are cached. |
 
+## Measured
+
+`overload.json`, and slices of it, on an otherwise idle 32-core AMD EPYC machine with a disk. The processes started on all cores with `-XX:ActiveProcessorCount=14`, and were pinned to 14 as round 1 opened.
+The slices ran once each on `697a7671`, and the whole on `f6ee90f3`. Both include other work on the sites' and regions' CPU, so no gain is that of one change. Every round had every site.
+
+| Sites | Rounds 1, 2 and 3, s | Sites a second in round 1; in round 3 | CPU of all nodes for a contribution, ms |
+| --- | --- | --- | --- |
+| 556 | 4.8, 2.9, 2.5 | 116; 222 | 75 |
+| 1,251 | 10.4, 6.9, 5.8 | 121; 215 | 77 |
+| 1,946 | 14.5, 10.0, 9.7 | 135; 201 | 75 |
+| 5,004 | 61.6, 38.8, 25.2 | 81; 198 | 107 |
+| 5,004 | 86.0, 37.8, 31.4 | 58; 159 | 122 |
+| 5,004 | 57.6, 31.3, 24.4 | 87; 205 | 96 |
+
+Before, the rounds took about 120, 65 and 60 s. The target of 30 s is missed. The cores are nearly saturated from 556 sites on. At 3.5 times that, round 3 keeps 90% of the peak and round 1 improves.
+At 4 times 1,251 sites, round 3 keeps 72 to 92% of the peak, and round 1 only 43 to 64%. There, sites still waited over 10 s for grants, mostly for the lease, and once because regional disks seemed hung.
+The likely cause is that the national leader's few threads get no more of a core than each of hundreds of compiling and building ones; the full size has no profile. Running `bench`'s sites at a lower priority was rejected, since it changes the workload and not the product.
+
+In the last round of the slice above, a contribution now costs about 28 ms at the sites and 16 at its region, in one profiled process of each.
+
+**Two of the three whole runs each reported one `ungranted_release`,** at 2,021 and 2,095 ms. The site checks its grant after it has taken the entry's time, so it had a valid one. Two races can explain the report; the histories were not kept to tell which.
+A renewal whose report was delayed can expire before the grant that the site still uses, and the checker counts from the last arrival. Or a renewal arrives between the entry's time and the check.
+A region now never shortens a grant, and the site checks on both sides of that time. The checker's limit is unchanged. The whole workload was not run again.
+
 ## A dropout in mid-upload
 
 On 97 machines, one round of `main.json` sealed its largest region at 9.3 s, although the last receipt was at 7.7 s. A straggler had dropped out at about 4.5 s, and its timeout had

@@ -118,8 +118,7 @@ On `af6766a8`, half of that workload on 7 shared cores had delivered 382 of 2,50
 | Lengthen it at the site, by the delay of its acknowledgements | Rejected on paper: a straggler's own upload delays them, and its dropout would then lengthen the round. |
 
 That misses the target of 30 s, and the throughput at four times the capacity was not measured. The machine stays saturated, and most denials say that the region's lease has expired: a lease lasts 1.8 s,
-and must pass four starved processes. Few sites pay until most have built their releases; in the first 30 s of round 1, 123 did. Those rounds have no profile yet. The next things to try are a grant that the region
-pushes on the subscription when its lease returns, and a renewal without a further commit.
+and must pass four starved processes. Few sites pay until most have built their releases; in the first 30 s of round 1, 123 did. Those rounds have no profile yet. [Grants on the subscription](grants-on-the-subscription.md) followed.
 
 The start of those sites takes 130 to 220 s. In its profile, compilation and each process's warm-up cost far more than the key holders' answers about the spends.
 
@@ -130,4 +129,4 @@ From reading the code, and from a profile of `main.json`; `all-hospitals.json` w
 - Each evaluation of the policy sorted all regions once for each region. The lease and the margin are now computed once.
 - Each command copied the map of all sites' headers twice, 6% of the national CPU with 1,400 sites. The map is now a message of its own, which unchanged states share.
 - The limits on uploads and downloads follow the number of regions.
-- The versions stay in `GroupState`. A record has about 500 bytes, and commands share the list. The shares still pass through the leader.
+- The versions stay in `GroupState`. A record has about 500 bytes, and commands share the list. The shares still pass through the leader. [Later work](three-hundred-regions.md) has the rest.

@@ -19,3 +19,6 @@ Reading the code showed other limits. None was timed by itself.
 80 regions of 8 sites with 16,384 values and single replicas, on `697a7671`, on a 32-core machine under other load: rounds of 22.0, 9.1 and 7.5 s, with every site. In a CPU profile of the last two, the national replica used 15.2 s,
 of which the compilers took 4.2, the event loops 2.8, the heartbeats' handler 0.5, applying commands 0.5 and the leader loop 0.35. That profile led to the shared result above.
 A key holder needs 0.45 ms to open a share and 0.11 ms to verify its header, so 3.4 s of CPU for 6,100 sites, on all its cores.
+
+In round 2 of [the cluster's run](cluster-runs.md), the national tier seemed to stall for 10 s. But 278 regions offered their summaries within 3 s, a holder had nearly all shares 5 s later, and half of the acceptances fell into the last 2 of 15 s.
+That is what 300 uploads do that share one bottleneck equally: 2.4 GB at about 170 MB/s. Whether that was the network's tunnel or the disk is not known. [Ingress by ranges](national-ingress.md) would divide it.
