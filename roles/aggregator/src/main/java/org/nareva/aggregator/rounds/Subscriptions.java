@@ -1,6 +1,5 @@
 package org.nareva.aggregator.rounds;
 
-import org.nareva.aggregator.state.GrantPolicy;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
@@ -16,6 +15,7 @@ import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
 import org.nareva.aggregator.state.Assignments;
+import org.nareva.aggregator.state.GrantPolicy;
 import org.nareva.aggregator.state.LostReceipts;
 import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.RegionalRecords;

@@ -1,6 +1,5 @@
 package org.nareva.aggregator.state;
 
-import org.nareva.protocol.v1.Grant;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,6 +15,7 @@ import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.config.Roster;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Grant;
 import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
@@ -134,7 +134,9 @@ public final class GrantPolicy {
             .build();
   }
 
-  /** A renewal whose report was delayed would otherwise shorten the site's {@code previous} grant. */
+  /**
+   * A renewal whose report was delayed would otherwise shorten the site's {@code previous} grant.
+   */
   public static Grant keepLongerGrant(Grant previous, Grant next) {
     long gainNanos =
         next.getReportSentAtNanos()

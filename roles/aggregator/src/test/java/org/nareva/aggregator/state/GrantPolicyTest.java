@@ -3,7 +3,6 @@ package org.nareva.aggregator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import org.nareva.protocol.v1.Grant;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,6 +15,7 @@ import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.Grant;
 import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundDirective;
