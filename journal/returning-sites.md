@@ -11,3 +11,8 @@ start-up and training. With 10 minutes of training, one hospital that returns ha
 | The same, unless it checks in within a fifth of the previous round's time | Chosen: `ReturningSites`. Such a late start delays the round by at most that fifth. |
 
 A site that asks for its grant just before the seal still delays the round by its upload. A new leader has forgotten who was absent, and awaits everyone that it hears.
+
+## Measured
+
+`site-outage.json` ran once on `f6ee90f3`, on 32 cores at a load of 40 to 80. The round in which the crashed sites restarted took 4.2 s, without them, after rounds of 2.7 and 3.3 s. Their cold JVMs shared its cores, and its median release came 0.1 to 0.4 s later.
+The round after their return from a network outage took 2.9 s with all 140 sites, after rounds of 2.2 and 3.0 s with 94. So the limit of 20% is not shown for a restart; that needs separate machines.
