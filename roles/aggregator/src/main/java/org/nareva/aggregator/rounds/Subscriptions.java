@@ -15,6 +15,7 @@ import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
 import org.nareva.aggregator.state.Assignments;
+import org.nareva.aggregator.state.GrantPolicy;
 import org.nareva.aggregator.state.LostReceipts;
 import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.RegionalRecords;
@@ -162,6 +163,7 @@ public final class Subscriptions {
     /** The request of the latest report, until an acknowledgement has granted or ended it. */
     private @Nullable GrantRequest openRequest;
 
+    private Grant sentGrant = Grant.getDefaultInstance();
     private long reportSentAtNanos;
     private long reportReceivedAtNanos;
 
@@ -206,7 +208,10 @@ public final class Subscriptions {
       }
       Grant answer = issuer.get().answerRequest(childId, request, reportReceivedAtNanos);
       openRequest = RefusedException.isRetryable(answer.getRefusal()) ? request : null;
-      return Optional.of(answer.toBuilder().setReportSentAtNanos(reportSentAtNanos).build());
+      sentGrant =
+          GrantPolicy.keepLongerGrant(
+              sentGrant, answer.toBuilder().setReportSentAtNanos(reportSentAtNanos).build());
+      return Optional.of(sentGrant);
     }
 
     /** Saves a region the wait for its next heartbeat. */
