@@ -1,5 +1,6 @@
 package org.nareva.cli.model;
 
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -211,12 +212,19 @@ abstract class PublishCommand implements Callable<Integer> {
         throw new IllegalArgumentException("VERSION must be at least 1, not " + versionNumber);
       }
       checkCalibration(config);
-      long approvedNumber = fetchRecordNumber(config, versionNumber);
+      
       // One wait for the round in progress, and one until its version is served.
       long endNanos = System.nanoTime() + computeTimeout(config).multipliedBy(2).toNanos();
       while (true) {
         try (GroupClient client = ClientOptions.openClient(config)) {
           Version latest = client.getTaskVersion(OptionalLong.empty(), options.getTimeout());
+          // The round in progress may save the version. The leader refuses any number above the
+          // task's latest record, but only after that round.
+          long distance = versionNumber - Versions.getTaskVersion(latest);
+          long approvedNumber =
+              distance > 0
+                  ? LongMath.saturatedAdd(latest.getNumber(), distance)
+                  : fetchRecordNumber(config, versionNumber);
           publishModel(
               config,
               PublishRequest.newBuilder()
