@@ -212,7 +212,7 @@ abstract class PublishCommand implements Callable<Integer> {
         throw new IllegalArgumentException("VERSION must be at least 1, not " + versionNumber);
       }
       checkCalibration(config);
-      
+
       // One wait for the round in progress, and one until its version is served.
       long endNanos = System.nanoTime() + computeTimeout(config).multipliedBy(2).toNanos();
       while (true) {
