@@ -30,6 +30,17 @@ Each halving of the classes' total saves a bit. Classes alone, without the rotat
 | Coarser modulus switching, up to 1.1 times the noise | One bit, or 4% of the bytes, for 16% more variance. Rejected. |
 | The old margin of the norm check, a root mean square under `0.061 q` | 0.5 bits more at 4,000,000 values, and 1.5 at 2^20. It is kept only for shorter vectors. |
 
+## Why no default gives 2.75 bytes for 20 rounds
+
+With the main job's 2,160 planned rounds, the default already takes 2.75. With 20, the noise is a tenth as large, so the same sums need 3 more bits. On paper:
+
+| Default | Why not |
+| --- | --- |
+| A class of 80,000, the largest that fits 22 bits | A typical sum has 0.4 of the largest norm, so hospitals above 200,000 patients would be scaled down. In the workloads' distribution, 23% of the sites are that large, and have 53% of the records. No other node can see that bias. |
+| All of the allowed noise, and a clamp at 2 deviations | They save 1 and 0.6 of the 2.3 bits between the two classes. That clamp changes 4.6% of a full site's values. |
+| Classes from the sites' own counts | A count is private, and only a hospital can declare a public bound. |
+| No clamp, a range for the federation's real total, and a refusal by the norm check | It needs 8 deviations, not 3, so 22 bits would hold a total norm of 42,000,000 clip norms. The workloads have 178,000,000 records, or 71,000,000 at 0.4, and every refusal is a paid round. |
+
 ## Cost
 
 A network with one hidden layer of 64 units on hashed features, 1,048,641 weights, trained on Diabetes 130 at 48 sites for 20 rounds, with each encounter clipped. Each site's class was exactly its count, which gave 17 bits a value.
