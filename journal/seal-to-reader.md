@@ -1,0 +1,74 @@
+# From the seal to a reader, in one pass less
+
+## Problem
+
+At 110,000,000 values a version reached a reader 3.5 to 7.3 s after the seal; the limit is 2.5. The guess was three serial SHA-256 passes. A Java agent that logged method entries and exits in every
+process showed otherwise. At `3dfdb2ab`, in the third round on an idle 32-core EPYC, in ms after the seal:
+
+| Step | Leader | Followers |
+| --- | --- | --- |
+| The region adds and hashes its summary | 0 to 375 | |
+| Upload to three replicas | 386 to 881 | The same |
+| Unmask into 440 MB of scratch files | 903 to 1,524 | 1,558 to 2,298 |
+| Pack, step and hash | 1,529 to 2,275 | 2,298 to 3,340 |
+| The region copies the packed aggregate | 2,201 to 2,958 | |
+| Certify | 3,300 to 3,370 | |
+
+The three hashes take 0.5 s together at 1.6 GB/s, and already ran behind the workers. The followers ran *after* the leader, and the same unmasking took between 0.1 and 0.9 s.
+
+## Changes
+
+Few were timed alone, since one idle machine served every benchmark.
+
+| Change | Evidence |
+| --- | --- |
+| The leader commits each key sum before it checks it, so followers work beside it. A dishonest holder costs them at most the leader's 21 passes. | Followers end within 0.05 s of the leader, not 1.1 s after it. |
+| Unmasking feeds the Rice coder, and the step reads the packed aggregate, as a replay does. Each chunk has a CRC, because the payload store is exposed to damage. | 440 MB less written at each replica. It costs two decodes, 0.6 CPU seconds. With the row above, in a machine's second run: 3.5 to 3.9 s before, 3.1 to 3.7 after. |
+| C2 may not inline the national tier's SIMD loops | Inlined into `transformNext`, `addBlock` exhausted the node budget, and allocated 10 bytes a value: a collection every 10 ms. Young collections in a run: 300 to 393 before, 217 to 270 after. |
+| No class unloading in a marking, and an initial heap of 256 MiB | Remark pauses in a run: 715 to 949 ms before, 14 to 62 after |
+| 8 segments in progress for a hashed file, not 64 | Writers had spun on the inode's lock for a fifth of the step's CPU time. The hash ends 15 ms after the last write, not 250. |
+| With that, a national replica queues 4 chunks of a region's download, not 1 | The copy of 153 MB: 1.0 s before, 0.63 after |
+| The warm-up includes the delta step; the Rice decoder takes two codes from a load; a region reads its sites' shares 16 at a time, and prefetches the roster file; up to 8 national event loops above 2^20 values | Not timed |
+
+## Wrong guesses
+
+| Guess | Finding |
+| --- | --- |
+| Forcing `Lanes.*` inline stops the allocation | The command does not override the node budget. A microbenchmark never showed the fault; JFR's frame types in a real replica did. |
+| ext4's journal or dirty-page throttling stalls the writers | The file system has no journal, and no thread waited in `balance_dirty_pages`. |
+| A machine's first large run is slow because of the JIT | It is mostly the hypervisor's first touch of a page. Writing 440 MB to the page cache took 0.11 to 0.19 s of thread time in most runs, and 0.8 s in most that used 2 MiB folios, which the guest returns to its host. A second run, with new JVMs, is faster by 3 s. A first round writes about 6 GB. |
+
+## Not built
+
+| Option | Why not |
+| --- | --- |
+| A tree hash | It would save at most 0.3 s, and change every file's id and every reader. |
+| The step inside the unmasking pass | It saves both decodes. But the rotation's last block overlaps its neighbour, and replays need the separate step anyway. |
+| Applying a delta in place at a site | It would halve a site's 8 bytes a value. The header's size changes in the first step, and a trainer may still have the file open. |
+
+## Small models
+
+With 4,000,000 values, 467 sites in 12 regions and 5 national replicas 20 ms apart, after the first two changes, one warm round on the idle machine:
+
+| Step | Ends, ms | Serial round trips |
+| --- | --- | --- |
+| Sum, shares and offer | 60 | |
+| Reserve | 115 | 2, one a commit |
+| Upload | 219 | 2 |
+| A follower's copy, acceptance and seal | 268 | 2, one a commit |
+| Approvals and share sums | 366 | 2 |
+| Unmask and step | 466 | |
+| Save | 505 | A commit |
+| Endorsements, and the region's copy | 579 | 1, and 1 for the roster file, which is now prefetched |
+| Sign, store, publish and commit | 701 | 4, one a commit |
+| Read | 760 | 1 or 2, and 1 for a region's manifest |
+
+The 17 or so round trips are half of that time. Each guards a promise: the reservation a standby's other list, the approvals after the seal a paid round, and the last four a reused number.
+Followers learn the key sum 45 to 70 ms after the leader, from a commit and its notice. A direct call would save about 35 ms.
+
+## 1,000,000,000 values
+
+`bench` could not run it: its auditor held each file in an array, and its memory check assumed ten national vectors. The run then showed a bug. A peer rehashes a file before it sends the first chunk, and status requests waited
+for that, so a fetch of a file that takes over 2 s to hash gave up and started another rehash, forever. An unchanged file's status now takes no lock.
+
+## Results
