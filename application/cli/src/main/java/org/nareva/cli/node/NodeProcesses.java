@@ -16,7 +16,6 @@ import org.nareva.cli.Main;
 import org.nareva.config.FederationDirectory;
 import org.nareva.config.Member;
 import org.nareva.config.Role;
-import org.nareva.config.Settings;
 
 /** The child processes of {@code up}. Each also ends by itself when this process does. */
 final class NodeProcesses implements AutoCloseable {
@@ -33,13 +32,11 @@ final class NodeProcesses implements AutoCloseable {
   }
 
   private final FederationDirectory federation;
-  private final Settings settings;
   private final List<Child> children = new ArrayList<>();
   private boolean closed;
 
-  NodeProcesses(FederationDirectory federation, Settings settings) {
+  NodeProcesses(FederationDirectory federation) {
     this.federation = federation;
-    this.settings = settings;
   }
 
   Path getLogDirectory() {
@@ -62,7 +59,7 @@ final class NodeProcesses implements AutoCloseable {
     Process process =
         new ProcessBuilder(
                 JvmCommand.createCommand(
-                    JvmCommand.createOptions(role, settings, members.size()),
+                    JvmCommand.findOptions(arguments.toArray(String[]::new)),
                     Main.class,
                     arguments))
             .redirectErrorStream(true)

@@ -72,7 +72,7 @@ final class UpCommand implements Callable<Integer> {
                 .filter(node -> siteProcesses || node.getSelf().role() != Role.SITE)
                 .count());
     PrintWriter out = spec.commandLine().getOut();
-    try (NodeProcesses processes = new NodeProcesses(federation, roster.getSettings());
+    try (NodeProcesses processes = new NodeProcesses(federation);
         GroupClient national = ClientOptions.openClient(operator)) {
       Runtime.getRuntime().addShutdownHook(new Thread(processes::close));
       for (NodeConfig node : nodes) {
