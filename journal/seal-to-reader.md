@@ -72,3 +72,31 @@ Followers learn the key sum 45 to 70 ms after the leader, from a commit and its 
 for that, so a fetch of a file that takes over 2 s to hash gave up and started another rehash, forever. An unchanged file's status now takes no lock.
 
 ## Results
+
+On the idle EPYC, with the tracing agent, and data on disk unless stated. Each row is one run.
+
+| Workload | Build | Rounds, s | Seal to reader, s |
+| --- | --- | --- | --- |
+| `dense-110m.json`, with `period_s` 14, a machine's first run | `3dfdb2ab` | 10.9, 12.7, 10.5 | 6.1, 3.9, 3.4 |
+| `dense-110m.json`, a machine's first run, on a busy host | The first two changes, the warm-up and the decoder | 11.0, 9.3, 8.3 | 6.1, 4.3, 4.3 |
+| Its second run | The same | 7.2, 5.8, 5.4 | 3.7, 3.2, 3.1 |
+| A machine's first run | `ae846225`, which still allocates | 10.4, 5.5, 5.2 | 5.7, 3.0, 2.7 |
+| `dense-1b.json`; the sites' and the region's 77 GiB in tmpfs, the national replicas' 47 on disk | `ae846225` | About 84 and 75 | 55, 33 |
+
+The last row is from the log and the trace: both versions had all 8 sites, but a timeout of the script ended the history's check, so there is no report. One national replica never obtained version 0, from the bug above.
+No heap grew beyond 512 MiB. The start took 170 s.
+
+## Commands and an own trainer
+
+`up --site-processes` with 110,000,000 values under the patient unit: 8 sites with a sandboxed `run_patient_trainer` of 2 patients, and one replica in each tier. The machine's load was 150 to 200, and the commands ran in a terminal.
+A round took about 70 s, of which 64 were the training duration that the trial had chosen.
+
+| Command | Time, s | Peak resident memory, MiB |
+| --- | --- | --- |
+| `model get`; `model publish` | 5.3; 11.4 | 216; 209 |
+| `audit` of two rounds | 9.9 | 706 |
+| `backup` of 1.4 GB; `restore` | 7.4; 6.2 | 180; 133 |
+| Python's `save_weights` | 1.5 | 63 |
+
+The five Java commands drew their progress bars. Each site grew to 3.8 GB, because `up` gave it the built-in trainer's heap. It now uses the launcher's options: a heap of 994 MiB on 32 cores, and 1,150 MiB resident.
+Sites that share a process still get the larger heap.
