@@ -29,7 +29,7 @@ A norm from inner products can be far too small when a patient's rows cancel. It
 
 400,000 rows of 282,080 patients, from Diabetes 130 repeated, in a snapshot of 51 columns. CPU seconds of `examples/pytorch/train_patients.py` for a training round, on one thread of a shared AMD EPYC machine under load.
 
-Three runs at `caf92a57` took **13.8, 19.3 and 13.8 s**, at a load average of over 200.
+Three runs at `caf92a57` took **13.8, 19.3 and 13.8 s**, at a load average of over 200. The transformer took 82 s in one run.
 
 | Part, in single runs before `BinaryOutput` | Seconds |
 | --- | --- |

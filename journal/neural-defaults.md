@@ -40,7 +40,19 @@ RAND is the RAND Health Insurance Experiment as statsmodels ships it, with 4,716
 | `u_shaped` | 0.624, 1.01 | 0.629, 0.99 | Not run |
 | `heavy_tails` | 0.603, 1.02 | 0.680, 1.02 | Not run |
 
-The first defaults' 0.90 on the example's split prompted the rising clip norm, whose constants come from the tuning split. [The example](../examples/pytorch/README.md) has the results of real federations.
+The first defaults' 0.90 on the example's split prompted the rising clip norm, whose constants come from the tuning split.
+
+**Real federations** of 12 sites with the default floor, one run each at `fc681d23` or `caf92a57`, with `training_duration` set. Every audit passed.
+
+| Run | AUC, risk |
+| --- | --- |
+| Diabetes 130, the perceptron | 0.671, 0.93 |
+| RAND, the perceptron | 0.671, 0.94 |
+| Diabetes 130, the transformer with a head of one hidden layer | 0.660, 0.92 |
+| Hospital unit at epsilon 30: a class with Flower's methods and an integer buffer, momentum and `round_config` | 0.659, 1.09 |
+
+The first run's unused code counts had a deviation of 1.004, as the server's normalization should give. With the perceptron's head, the transformer rose from 0.653 to 0.658 on the tuning split,
+and has 0.672 and 0.93 in one simulation of the example's split. So the defaults do not make every architecture converge in 18 steps.
 
 The aim of 0.005 below pooled is missed by about 0.003. With a tenth of the noise the tuning split gains only 0.003, so 18 steps limit it too; 100 rounds gave no gain. They also do not learn `u_shaped`, where the built-in model has 0.708, nor all of `heavy_tails`, where it has 0.704.
 

@@ -70,7 +70,7 @@ class Transformer(Network):
             WIDTH, nhead=2, dim_feedforward=WIDTH, batch_first=True, norm_first=True
         )
         self.normalization = neural.NumberNormalization(len(NUMERIC))
-        self.head = create_head(WIDTH + len(NUMERIC), 64)
+        self.head = create_head(WIDTH + len(NUMERIC), 128, 64)
         # The layer starts as the identity, which 20 steps could not learn.
         for layer in (self.encoder.self_attn.out_proj, self.encoder.linear2):
             nn.init.zeros_(layer.weight)

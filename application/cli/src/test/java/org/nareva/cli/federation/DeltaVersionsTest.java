@@ -92,8 +92,9 @@ class DeltaVersionsTest {
   void adamIsReplayedAndAudited() throws Exception {
     try (InProcessFederation federation =
         startRun("0s", 4, Map.of(RunPlan.METADATA_KEY, "{\"optimizer\": \"adam\"}"))) {
-      federation.resumeTraining();
-      federation.awaitLeaderStatus(status -> status.getLatestVersion() == 5);
+      for (int round = 1; round <= 4; round++) {
+        federation.runOneRound();
+      }
       federation.stopNode(NATIONAL_ID);
       DurableFiles.deleteRecursively(getDataDirectory(federation, NATIONAL_ID).resolve("cache"));
       federation.startNode(NATIONAL_ID);
