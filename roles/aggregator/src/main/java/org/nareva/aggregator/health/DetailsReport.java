@@ -24,7 +24,6 @@ import org.nareva.config.Address;
 import org.nareva.config.HttpConfig;
 import org.nareva.config.NodeConfig;
 import org.nareva.protocol.SoftwareVersion;
-import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
@@ -68,7 +67,7 @@ final class DetailsReport {
       refusals.forEach(
           (id, refusal) -> {
             if (tier == Tier.NATIONAL
-                || (refusal.getReason() != Reason.FAULT_SEARCH && keptIds.add(id))) {
+                || (!SiteStatus.ROUTINE_REASONS.contains(refusal.getReason()) && keptIds.add(id))) {
               result.putRefusedChildren(
                   id, refusal.toBuilder().setDetail(new Cause(refusal).detail()).build());
             }

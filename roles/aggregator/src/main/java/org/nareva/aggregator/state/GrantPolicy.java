@@ -15,6 +15,7 @@ import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.config.Roster;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Grant;
 import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
@@ -131,6 +132,19 @@ public final class GrantPolicy {
             .clearLeaseMillis()
             .setDenial("the national leader does not hear its peers")
             .build();
+  }
+
+  /**
+   * A renewal whose report was delayed would otherwise shorten the site's {@code previous} grant.
+   */
+  public static Grant keepLongerGrant(Grant previous, Grant next) {
+    long gainNanos =
+        next.getReportSentAtNanos()
+            - previous.getReportSentAtNanos()
+            + Duration.ofMillis(next.getValidityMillis() - previous.getValidityMillis()).toNanos();
+    boolean isRenewal =
+        next.getRound() == previous.getRound() && !previous.hasRefusal() && !next.hasRefusal();
+    return isRenewal && gainNanos < 0 ? previous : next;
   }
 
   /** Returns the site's entry, unless nothing can make it pay in the requested round any more. */

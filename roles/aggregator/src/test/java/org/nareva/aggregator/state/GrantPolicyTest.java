@@ -15,6 +15,7 @@ import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.Grant;
 import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundDirective;
@@ -75,6 +76,19 @@ class GrantPolicyTest {
     assertThat(decideGrant())
         .isInstanceOfSatisfying(
             Decision.Uncommitted.class, decision -> assertThat(decision.isRenewal()).isTrue());
+  }
+
+  @Test
+  void renewalNeverShortensAGrantButARefusalEndsIt() {
+    Grant first = Grant.newBuilder().setRound(1).setValidityMillis(1500).build();
+    Grant.Builder renewal = Grant.newBuilder().setRound(1).setReportSentAtNanos(250_000_000);
+
+    assertThat(GrantPolicy.keepLongerGrant(first, renewal.setValidityMillis(1249).build()))
+        .isEqualTo(first);
+    assertThat(GrantPolicy.keepLongerGrant(first, renewal.setValidityMillis(1251).build()))
+        .isEqualTo(renewal.build());
+    renewal.clearValidityMillis().getRefusalBuilder().setReason(Reason.ROUND_NOT_READY);
+    assertThat(GrantPolicy.keepLongerGrant(first, renewal.build())).isEqualTo(renewal.build());
   }
 
   @Test
