@@ -1,5 +1,6 @@
 package org.nareva.aggregator;
 
+import org.nareva.aggregator.health.LinkService;
 import io.grpc.BindableService;
 import io.grpc.ServerInterceptor;
 import java.io.IOException;
@@ -140,6 +141,7 @@ public final class AggregatorNode implements AutoCloseable {
     List<BindableService> services = new ArrayList<>(role.getServices());
     services.addFirst(binder);
     services.add(rosters.createService());
+    services.add(new LinkService(replica, authorizer, health));
     closers.push(RpcServer.start(replica.config, services, interceptors)::close);
     status = statusHandlers::createStatus;
     stepChecker = health::checkStep;

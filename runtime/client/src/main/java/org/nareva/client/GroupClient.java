@@ -71,6 +71,7 @@ public final class GroupClient implements Upstream {
   private final GroupReplicas replicas;
   private final LeaderTracker tracker;
   private final Backoff backoff;
+  private final TransferMonitor transfers;
 
   private volatile boolean closed;
 
@@ -95,6 +96,7 @@ public final class GroupClient implements Upstream {
                 ? config.getRoster().getSites(selfGroupId).size()
                 : 1);
     tracker = new LeaderTracker(replicas::getCurrent, usesRelays, rosters::observeStatus);
+    transfers = new TransferMonitor(config, groupId, tracker);
   }
 
   @Override
@@ -208,14 +210,18 @@ public final class GroupClient implements Upstream {
     Operation operation = createOperation("Upload", Operation.NO_TIMEOUT);
     // Every national replica checks every summary, and they all arrive within about a second.
     boolean copiesToFollowers = groupId.equals(Roster.NATIONAL_GROUP);
-    return operation.callLeader(
+    try (var _ = transfers.watchTransfer()) {
+      return operation.callLeader(
         new Delivery(offer, payload, copiesToFollowers, operation::recordProgress)::sendTo);
+    }
   }
 
   @Override
   public void download(BlobRef blob, long offset, Sink sink)
       throws IOException, InterruptedException {
-    downloadBlob(blob, offset, sink, Operation.NO_TIMEOUT, /* forRound= */ true);
+    try (var _ = transfers.watchTransfer()) {
+ downloadBlob(blob, offset, sink, Operation.NO_TIMEOUT, /* forRound= */ true);
+ }
   }
 
   @Override
@@ -237,7 +243,9 @@ public final class GroupClient implements Upstream {
   /** Downloads a whole file that rounds depend on, for as long as bytes arrive. */
   public void downloadForRound(BlobRef blob, Sink sink, Duration stallTimeout)
       throws IOException, InterruptedException {
-    downloadBlob(blob, 0, sink, stallTimeout, /* forRound= */ true);
+    try (var _ = transfers.watchTransfer()) {
+ downloadBlob(blob, 0, sink, stallTimeout, /* forRound= */ true);
+ }
   }
 
   private void downloadBlob(
@@ -397,6 +405,10 @@ public final class GroupClient implements Upstream {
       }
     }
     return statuses;
+  }
+
+  public TransferMonitor getTransfers() {
+    return transfers;
   }
 
   public String getGroupId() {

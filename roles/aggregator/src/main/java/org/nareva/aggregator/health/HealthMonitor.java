@@ -1,5 +1,8 @@
 package org.nareva.aggregator.health;
 
+import java.util.concurrent.ConcurrentHashMap;
+import org.nareva.protocol.v1.LinkReport;
+import org.nareva.client.LinkProbe;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
@@ -33,14 +36,22 @@ import org.nareva.replication.HealthProbes;
  * peers', and transfers the leadership as {@link TransferPolicy} says. Its thread touches no disk.
  */
 public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable {
-  private static final Set<LeaderStep> ALL_STEPS = Set.of(LeaderStep.values());
+  /** The first byte of a request to a peer. */
+  private enum Request {
+    TRY_STEPS,
+    TRY_DISK,
+    /** From a follower: a child's duration for the leader's link. */
+    RECORD_CHILD_LINK
+  }
+
   private static final Set<LeaderStep> IDLE_STEPS =
-      Set.copyOf(EnumSet.complementOf(EnumSet.of(LeaderStep.COPY)));
+      Set.copyOf(EnumSet.complementOf(EnumSet.of(LeaderStep.COPY, LeaderStep.UPLINK, LeaderStep.CHILD_LINK)));
   private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_ROUND_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final long MAX_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long TOLERANCE_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final long COOLDOWN_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final long COOLDOWN_NANOS = TimeUnit.MINUTES.toNanos(5);
+  private static final long UPLINK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(8);
   private static final Duration COMPARISON_INTERVAL = Duration.ofMillis(250);
   private static final Duration IDLE_DISK_INTERVAL = Duration.ofSeconds(5);
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
@@ -56,14 +67,13 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   private final LeaderSteps steps;
   private final StepTrials trials;
   private final Semaphore signals = new Semaphore(0);
-  private final PeerDisks peerDisks = new PeerDisks();
+  private final Map<LeaderStep, Long> cooldownEndNanos = new ConcurrentHashMap<>();
   private final Semaphore diskSignals = new Semaphore(0);
   private final AtomicBoolean slowStepReported = new AtomicBoolean();
   private final AtomicReference<Object> lastState = new AtomicReference<>(this);
   private final Thread thread;
   private final Thread idleDiskThread;
   private volatile long lastChangeNanos = System.nanoTime();
-  private volatile long cooldownEndNanos = lastChangeNanos;
   private volatile boolean isWaitingForChange;
   private volatile boolean isMonitoringDisks;
 
@@ -71,6 +81,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   private Map<LeaderStep, Duration> toleratedDurations = Map.of();
   private long toleranceEndNanos = lastChangeNanos;
   private long lastCheckNanos = lastChangeNanos;
+  private long nextUplinkNanos = lastChangeNanos;
   private long rateStartNanos = lastChangeNanos;
   private long rateStartByteCount;
 
@@ -110,6 +121,21 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   @Override
   public byte[] answerPeer(ByteBuffer request) {
     replica.requireReady();
+    return switch (Request.values()[request.get()]) {
+      case TRY_STEPS -> tryStepsForLeader(request).encode();
+      case TRY_DISK -> {
+        var _ = checkStep(LeaderStep.DISK);
+        boolean isBlocked = probes.hasFailedProbe() || replica.work.hasOverdueOperation();
+        yield new byte[] {(byte) (isBlocked ? 0 : 1)};
+      }
+      case RECORD_CHILD_LINK -> {
+        recordLeaderLink(request.getLong());
+        yield new byte[0];
+      }
+    };
+  }
+
+  private HealthReport tryStepsForLeader(ByteBuffer request) {
     steps.isRecovering = request.get() != 0;
     Set<LeaderStep> slowSteps = EnumSet.noneOf(LeaderStep.class);
     for (LeaderStep step : LeaderStep.values()) {
@@ -117,21 +143,40 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
         slowSteps.add(step);
       }
     }
-    if (request.hasRemaining() && request.get() != 0) {
-      var _ = checkStep(LeaderStep.DISK);
-      boolean isBlocked = probes.hasFailedProbe() || replica.work.hasOverdueOperation();
-      return PeerDisks.encodeAnswer(!isBlocked);
-    }
+    Map<LeaderStep, StepTrials.Trial> running = trials.startTrials(slowSteps);
     Map<LeaderStep, Duration> durations = new EnumMap<>(LeaderStep.class);
-    trials
-        .startTrials(slowSteps)
-        .forEach(
-            (step, trial) -> {
-              if (trial.awaitDone(LeaderSteps.TIMEOUT)) {
-                durations.put(step, trial.getDuration());
-              }
-            });
-    return new HealthReport(System.nanoTime() - cooldownEndNanos < 0, durations).encode();
+    for (LeaderStep step : LeaderStep.values()) {
+      StepTrials.Trial trial = running.get(step);
+      if (trial == null || trial.awaitDone(LeaderSteps.TIMEOUT)) {
+        durations.put(step, trial == null ? Duration.ZERO : trial.getDuration());
+      }
+    }
+    long now = System.nanoTime();
+    return new HealthReport(Maps.filterValues(cooldownEndNanos, end -> now - end < 0).keySet(), durations);
+  }
+
+  /** A follower passes a report on through the Raft port, since the leader's API link is slow. */
+  void recordLinkReport(LinkReport report) {
+    if (!replica.group.findLeaderId().equals(Optional.of(report.getLeaderId()))) {
+      return;
+    }
+    if (isElected()) {
+      recordLeaderLink(report.getLeaderMillis());
+    } else if (report.getFollowerMillis() > 0) {
+      Duration duration = convertProbeMillis(report.getFollowerMillis());
+      steps.childLinks.recordAsFollower(duration, System.nanoTime());
+      byte[] request = createRequest(Request.RECORD_CHILD_LINK).putLong(report.getLeaderMillis()).array();
+      var _ = probes.askPeer(report.getLeaderId(), request, PEER_TIMEOUT);
+    }
+  }
+
+  private void recordLeaderLink(long millis) {
+    steps.childLinks.recordAsLeader(convertProbeMillis(millis), System.nanoTime());
+    signals.release();
+  }
+
+  private static Duration convertProbeMillis(long millis) {
+    return Duration.ofMillis(Math.clamp(millis, 0, LinkProbe.TIMEOUT.toMillis()));
   }
 
   /** Tries {@code step} unless it has just succeeded, and returns within 2 s whether it works. */
@@ -226,24 +271,15 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
    * Returns, for each peer that answers, whether its disk works. A working majority ends the wait.
    */
   private List<Boolean> checkPeerDisks(boolean isOwnDiskWorking) throws InterruptedException {
-    byte[] request = createRequest(Set.of(), /* isDiskOnly= */ true);
-    Map<String, Future<byte[]>> calls = new HashMap<>();
+    byte[] request = createRequest(Request.TRY_DISK).array();
     List<Boolean> results = new CopyOnWriteArrayList<>();
-    for (String id : probes.getPeerIds()) {
-      if (peerDisks.isCheckDue(id, System.nanoTime())) {
-        calls.put(id, probes.askPeer(id, request, PEER_TIMEOUT));
-      } else {
-        results.add(true);
-      }
-    }
-    int majority = (probes.getPeerIds().size() + 1) / 2 + 1;
     var _ =
         Futures.awaitSuccesses(
-            calls.entrySet(),
-            majority - results.size() - (isOwnDiskWorking ? 1 : 0),
-            call -> {
-              byte[] answer = call.getValue().get(PEER_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
-              boolean isWorking = peerDisks.recordAnswer(call.getKey(), answer, System.nanoTime());
+            probes.getPeerIds(),
+            replica.group.getVoters().getMajority() - (isOwnDiskWorking ? 1 : 0),
+            id -> {
+              Future<byte[]> call = probes.askPeer(id, request, PEER_TIMEOUT);
+              boolean isWorking = Futures.await(call, PEER_TIMEOUT)[0] != 0;
               results.add(isWorking);
               return isWorking;
             });
@@ -275,7 +311,17 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
           Rounds.isInProgress(round)
               && (lastCheckNanos - lastChangeNanos < MAX_ROUND_CHECK_INTERVAL_NANOS
                   || round.getChildrenList().stream().anyMatch(child -> child.hasOffer()));
-      due.addAll(isCopyDue ? ALL_STEPS : IDLE_STEPS);
+      due.addAll(IDLE_STEPS);
+      if (isCopyDue) {
+        due.add(LeaderStep.COPY);
+      }
+      if (steps.hasOverdueUpstreamTransfer() && lastCheckNanos - nextUplinkNanos >= 0) {
+        nextUplinkNanos = lastCheckNanos + UPLINK_INTERVAL_NANOS;
+        due.add(LeaderStep.UPLINK);
+      }
+    }
+    if (isSlow(LeaderStep.CHILD_LINK, steps.childLinks.getAsLeader(System.nanoTime()), false)) {
+      due.add(LeaderStep.CHILD_LINK);
     }
     if (slowStepReported.getAndSet(false)) {
       due.addAll(List.of(LeaderStep.DISK, LeaderStep.COPY));
@@ -334,7 +380,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
           calls.put(
               peerId,
               probes.askPeer(
-                  peerId, createRequest(slowSteps, /* isDiskOnly= */ false), PEER_TIMEOUT));
+                  peerId, createStepsRequest(slowSteps), PEER_TIMEOUT));
         }
       }
       if (policy.hasNoBetterPeer(calls.size())) {
@@ -346,14 +392,17 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
     }
   }
 
-  /** A release before 0.4.2 ignores {@code isDiskOnly}, and tries every step. */
-  private byte[] createRequest(Set<LeaderStep> slowSteps, boolean isDiskOnly) {
-    ByteBuffer request = ByteBuffer.allocate(2 + ALL_STEPS.size());
-    request.put((byte) (steps.isRecovering ? 1 : 0));
+  private static ByteBuffer createRequest(Request kind) {
+    ByteBuffer request = ByteBuffer.allocate(1 + Long.BYTES + LeaderStep.values().length);
+    return request.put((byte) List.of(Request.values()).indexOf(kind));
+  }
+
+  private byte[] createStepsRequest(Set<LeaderStep> slowSteps) {
+    ByteBuffer request = createRequest(Request.TRY_STEPS).put((byte) (steps.isRecovering ? 1 : 0));
     for (LeaderStep step : LeaderStep.values()) {
       request.put((byte) (slowSteps.contains(step) ? 1 : 0));
     }
-    return request.put((byte) (isDiskOnly ? 1 : 0)).array();
+    return request.array();
   }
 
   private boolean isSlow(LeaderStep step, Duration duration, boolean isBusy) {
@@ -383,14 +432,18 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   }
 
   private void transferLeadership(String peerId, LeaderStep step) throws InterruptedException {
-    cooldownEndNanos = System.nanoTime() + COOLDOWN_NANOS;
+    cooldownEndNanos.put(step, System.nanoTime() + COOLDOWN_NANOS);
     replica.group.transferLeadership(peerId);
     // Last, because the log file may be on the disk that has failed.
     replica.listener.accept(new AggregatorEvent.SteppingDown(peerId, step));
     Thread.sleep(UNLOADING_TIME);
-    // The cooldown is for a step that is slow only under a leader's load.
-    if (!trials.startTrial(step, Duration.ZERO).awaitDone(step.threshold)) {
-      cooldownEndNanos = System.nanoTime();
+    // The cooldown is for a step that is slow only under a leader's load. No trial shows whether
+    // the children's links and the steal time were.
+    if (step != LeaderStep.CHILD_LINK && step != LeaderStep.COMPUTE) {
+      StepTrials.Trial trial = trials.startTrial(step, Duration.ZERO);
+      if (!trial.awaitDone(LeaderSteps.TIMEOUT) || trial.getDuration().compareTo(step.threshold) > 0) {
+        cooldownEndNanos.remove(step);
+      }
     }
   }
 

@@ -3,26 +3,29 @@ package org.nareva.aggregator.health;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * A peer's durations for the steps that it has just tried.
  *
- * @param isRecentLeader whether this peer was itself too slow as the leader within the last minute
+ * @param loadBoundSteps those for which this peer recently gave up the leadership, and that may be
+ *     slow at any leader
  * @param durations without the steps that it has not finished
  */
-record HealthReport(boolean isRecentLeader, Map<LeaderStep, Duration> durations) {
+record HealthReport(Set<LeaderStep> loadBoundSteps, Map<LeaderStep, Duration> durations) {
   /** Stands for a peer that has not answered. */
-  static final HealthReport EMPTY = new HealthReport(false, Map.of());
+  static final HealthReport EMPTY = new HealthReport(Set.of(), Map.of());
 
   Duration getDuration(LeaderStep step) {
     return durations.getOrDefault(step, LeaderStep.FAILED);
   }
 
   byte[] encode() {
-    ByteBuffer buffer = ByteBuffer.allocate(1 + LeaderStep.values().length * Long.BYTES);
-    buffer.put((byte) (isRecentLeader ? 1 : 0));
+    ByteBuffer buffer = ByteBuffer.allocate(LeaderStep.values().length * (1 + Long.BYTES));
     for (LeaderStep step : LeaderStep.values()) {
+      buffer.put((byte) (loadBoundSteps.contains(step) ? 1 : 0));
       buffer.putLong(getDuration(step).toNanos());
     }
     return buffer.array();
@@ -30,11 +33,14 @@ record HealthReport(boolean isRecentLeader, Map<LeaderStep, Duration> durations)
 
   static HealthReport decode(byte[] message) {
     ByteBuffer buffer = ByteBuffer.wrap(message);
-    boolean isRecentLeader = buffer.get() != 0;
+    Set<LeaderStep> loadBoundSteps = EnumSet.noneOf(LeaderStep.class);
     Map<LeaderStep, Duration> durations = new EnumMap<>(LeaderStep.class);
     for (LeaderStep step : LeaderStep.values()) {
+      if (buffer.get() != 0) {
+        loadBoundSteps.add(step);
+      }
       durations.put(step, Duration.ofNanos(buffer.getLong()));
     }
-    return new HealthReport(isRecentLeader, durations);
+    return new HealthReport(loadBoundSteps, durations);
   }
 }

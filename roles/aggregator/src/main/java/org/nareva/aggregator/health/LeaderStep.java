@@ -1,5 +1,6 @@
 package org.nareva.aggregator.health;
 
+import org.nareva.client.LinkProbe;
 import java.time.Duration;
 import org.nareva.aggregator.state.Tier;
 
@@ -12,6 +13,9 @@ public enum LeaderStep {
   /** Has no trial: it fails while the replica's real work blocks or keeps failing. */
   WORK("finish its own work"),
   COPY("copy a payload to a majority", Duration.ofMillis(100)),
+  UPLINK("exchange bytes with the national leader", LinkProbe.THRESHOLD),
+  /** The children time it; see {@link ChildLinks}. */
+  CHILD_LINK("exchange bytes with its children", LinkProbe.THRESHOLD),
   /** Its duration is the {@link StealTime} for one second of work. */
   COMPUTE("get its cores from its host", Duration.ofMillis(500)),
   CHILDREN("hear a child"),
@@ -41,6 +45,15 @@ public enum LeaderStep {
       return description;
     }
     return tier == Tier.NATIONAL ? "reach 5 key holders" : "reach the national leader";
+  }
+
+  /** Returns whether its trial reports a duration, instead of taking that long. */
+  boolean isMeasured() {
+    return isLink() || this == COMPUTE;
+  }
+
+  boolean isLink() {
+    return this == UPLINK || this == CHILD_LINK;
   }
 
   boolean isTimed() {

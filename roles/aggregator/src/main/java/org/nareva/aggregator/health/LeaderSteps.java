@@ -1,5 +1,10 @@
 package org.nareva.aggregator.health;
 
+import java.util.function.ToIntFunction;
+import java.util.HashMap;
+import java.util.Map;
+import org.nareva.client.TransferMonitor;
+import org.nareva.client.LinkProbe;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -28,11 +33,14 @@ final class LeaderSteps implements StepTrials.Performer {
   private static final Duration UNSEALED_CHILD_WINDOW = Duration.ofSeconds(6);
   private static final Duration IDLE_CHILD_WINDOW = Duration.ofSeconds(20);
 
+  private static final int MIN_LINK_TO_LOCAL_RATIO = 8;
   private static final long LOG_SEGMENT_SIZE = 1 << 20;
 
   private final LocalReplica replica;
   private final TierRole role;
   private final ChildMonitor children;
+  private final StealTime stealTime = new StealTime();
+  final ChildLinks childLinks = new ChildLinks();
 
   /** Whether the leader is recovering, as it last said. */
   volatile boolean isRecovering;
@@ -41,6 +49,7 @@ final class LeaderSteps implements StepTrials.Performer {
     this.replica = replica;
     this.role = role;
     this.children = children;
+    var _ = stealTime.measureStolenTime(); // Starts the first window.
   }
 
   @Override
@@ -52,36 +61,92 @@ final class LeaderSteps implements StepTrials.Performer {
       case DISK -> probeDisk();
       case WORK -> finishesWork();
       case COPY -> replica.group.getHealthProbes().copyToMajority();
-      case COMPUTE -> true;
+      case UPLINK, CHILD_LINK, COMPUTE -> throw new IllegalArgumentException(step + " is measured");
       case CHILDREN -> hearsChild();
       case RECOVERY -> !isRecovering || role.reachesEveryRegion(TIMEOUT);
     };
+  }
+
+  @Override
+  public Duration measureStep(LeaderStep step) throws IOException, InterruptedException {
+    return switch (step) {
+      case UPLINK -> measureUplink();
+      case CHILD_LINK -> measureChildLink();
+      default -> stealTime.measureStolenTime();
+    };
+  }
+
+  boolean hasOverdueUpstreamTransfer() {
+    return role.findUpstreamTransfers().filter(TransferMonitor::hasOverdueTransfer).isPresent();
+  }
+
+  /** The leader's own transfers take at least half of its link. {@link LeaderStep#UPSTREAM} covers a failure. */
+  private Duration measureUplink() throws InterruptedException {
+    int flowCount = hasOverdueUpstreamTransfer() ? 2 : 1;
+    try {
+      Duration duration = role.findUpstreamTransfers().orElseThrow().measureLeaderLink();
+      return duration.equals(LinkProbe.TIMEOUT) ? duration : duration.dividedBy(flowCount);
+    } catch (IOException _) {
+      return replica.group.isLeader() ? Duration.ZERO : LeaderStep.FAILED;
+    }
+  }
+
+  /** A leader that is slow for its own probe too lacks CPU time, not bandwidth. */
+  private Duration measureChildLink() throws InterruptedException {
+    if (!replica.group.isLeader()) {
+      return childLinks.getAsFollower(System.nanoTime());
+    }
+    Duration reported = childLinks.getAsLeader(System.nanoTime());
+    if (reported.compareTo(LinkProbe.THRESHOLD) <= 0) {
+      return reported;
+    }
+    Duration goal = reported.dividedBy(MIN_LINK_TO_LOCAL_RATIO);
+    try (var probe = new LinkProbe(replica.config, replica.config.getSelf())) {
+      Duration local = probe.measureExchange(LinkProbe.SIZE, goal);
+      // A timeout may only mean that the machine cannot reach its own public address.
+      return local.compareTo(goal) <= 0 || local.equals(LinkProbe.TIMEOUT) ? reported : Duration.ZERO;
+    } catch (IOException _) {
+      return reported;
+    }
   }
 
   private boolean probeDisk() throws IOException {
     HealthProbes probes = replica.group.getHealthProbes();
     Roster roster = replica.getRoster();
     int dimension = roster.getSettings().dimension();
-    int siteCount =
+    long payloadSpace =
         replica.tier == Tier.NATIONAL
             ? 0
-            : roster.getSites(replica.config.getSelf().group()).size();
-    return probes.writeToDisk(
-        computeRequiredSize(dimension)
-            + computePayloadSpace(
-                replica.getRound(), dimension, siteCount, probes.measureUploadFiles()));
+            : computePayloadSpace(
+                replica.getState(), replica.getRegionId(), id -> roster.getSites(id).size(), dimension, probes.measureUploadFiles());
+    return probes.writeToDisk(computeRequiredSize(dimension) + payloadSpace);
   }
 
-  /** Returns the free bytes that the payloads of {@code siteCount} sites still need. */
-  static long computePayloadSpace(Round round, int dimension, int siteCount, long uploadFileSize) {
-    long payloadSize = PayloadSizes.estimateRelease(round, dimension);
-    long acceptedSize = Rounds.countAcceptedSites(round) * payloadSize;
+  /** Returns the free bytes that the payloads of its own and of each adopted region still need. */
+  static long computePayloadSpace(
+      GroupState state, String ownRegionId, ToIntFunction<String> getSiteCount, int dimension, long uploadFileSize) {
+    Map<String, Round> rounds = new HashMap<>(Map.of(ownRegionId, state.getRound()));
+    state.getAdoptedRegionsMap().forEach(
+        (id, region) -> {
+          if (!region.getRound().getIsReplaced()) {
+            rounds.put(id, region.getRound());
+          }
+        });
+    long requiredSize = 0;
+    long endedSize = 0;
+    for (var region : rounds.entrySet()) {
+      Round round = region.getValue();
+      long payloadSize = PayloadSizes.estimateRelease(round, dimension);
+      long acceptedSize = Rounds.countAcceptedSites(round) * payloadSize;
+      requiredSize += getSiteCount.applyAsInt(region.getKey()) * payloadSize;
+      if (Rounds.isInProgress(round)) {
+        requiredSize -= acceptedSize;
+      } else {
+        endedSize += acceptedSize;
+      }
+    }
     // The payloads of an ended round become spare files.
-    long allocatedSize =
-        Rounds.isInProgress(round)
-            ? acceptedSize + uploadFileSize
-            : Math.max(acceptedSize, uploadFileSize);
-    return Math.max(0, siteCount * payloadSize - allocatedSize);
+    return Math.max(0, requiredSize - Math.max(endedSize, uploadFileSize));
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.health;
 
+import java.util.stream.Stream;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -17,10 +18,12 @@ import org.nareva.replication.HealthProbes;
 
 /** Tries and times this replica's steps, one trial of each at a time. Thread-safe. */
 final class StepTrials implements AutoCloseable {
-  /** Does a step once, and returns whether it succeeded. */
-  @FunctionalInterface
   interface Performer {
+    /** Does a step once, and returns whether it succeeded. */
     boolean performStep(LeaderStep step) throws IOException, InterruptedException;
+
+    /** Returns the duration of a step that {@link LeaderStep#isMeasured}. */
+    Duration measureStep(LeaderStep step) throws IOException, InterruptedException;
   }
 
   static final Duration MAX_AGE = Duration.ofSeconds(3);
@@ -28,7 +31,6 @@ final class StepTrials implements AutoCloseable {
 
   private final Performer performer;
   private final LongSupplier sentByteCount;
-  private final StealTime stealTime = new StealTime();
 
   // Platform threads: virtual ones would wait behind the handlers, which only a leader runs.
   private final ExecutorService threads =
@@ -51,7 +53,11 @@ final class StepTrials implements AutoCloseable {
 
     private void run() {
       try {
-        result = performer.performStep(step) ? measureElapsed() : LeaderStep.FAILED;
+        if (step.isMeasured()) {
+          result = performer.measureStep(step);
+        } else {
+          result = performer.performStep(step) ? measureElapsed() : LeaderStep.FAILED;
+        }
       } catch (IOException | InterruptedException | RuntimeException _) {
         result = LeaderStep.FAILED;
       }
@@ -61,10 +67,7 @@ final class StepTrials implements AutoCloseable {
 
     /** A copy is charged only its share of the link, which a leader's payloads also use. */
     private Duration measureElapsed() {
-      if (step == LeaderStep.COMPUTE) {
-        return stealTime.measureStolenTime();
-      }
-      long nanos = step.isTimed() ? System.nanoTime() - startNanos : 0;
+      long nanos = step.isTimed() && !step.isMeasured() ? System.nanoTime() - startNanos : 0;
       double copyCount =
           (double) (sentByteCount.getAsLong() - startByteCount) / HealthProbes.COPY_SIZE;
       return Duration.ofNanos(
@@ -103,7 +106,6 @@ final class StepTrials implements AutoCloseable {
   StepTrials(Performer performer, LongSupplier sentByteCount) {
     this.performer = performer;
     this.sentByteCount = sentByteCount;
-    var _ = stealTime.measureStolenTime(); // Starts the first window.
   }
 
   /** Returns a running trial, or one that has ended within {@code maxAge}, or else a new one. */
@@ -123,11 +125,11 @@ final class StepTrials implements AutoCloseable {
   }
 
   /**
-   * Returns a trial of every step: a current one of {@code repeatedSteps}, and else a recent one.
+   * Returns a trial of every step: a current one of {@code repeatedSteps}, and else a recent one. The links are tried only on demand.
    */
   Map<LeaderStep, Trial> startTrials(Set<LeaderStep> repeatedSteps) {
     return Maps.toMap(
-        List.of(LeaderStep.values()),
+        Stream.of(LeaderStep.values()).filter(step -> !step.isLink() || repeatedSteps.contains(step)).toList(),
         step ->
             startTrial(
                 step, repeatedSteps.contains(step) || step.isTimed() ? Duration.ZERO : MAX_AGE));

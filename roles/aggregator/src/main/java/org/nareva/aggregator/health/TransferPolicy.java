@@ -1,5 +1,7 @@
 package org.nareva.aggregator.health;
 
+import java.util.EnumSet;
+import java.util.Set;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -25,12 +27,16 @@ final class TransferPolicy {
   /** For each peer, its consecutive wins, or its consecutive losses as a negative number. */
   private final Map<String, Integer> streaks = new HashMap<>();
 
+  /** The steps that an earlier transfer has not improved. */
+  private final Set<LeaderStep> loadBoundSteps = EnumSet.noneOf(LeaderStep.class);
+
   /**
    * Compares a peer's report with the leader's durations, {@code elapsed} into the check. Returns
    * the step for which that peer should now take over.
    */
   Optional<LeaderStep> recordReport(
       String peerId, HealthReport peer, Map<LeaderStep, Duration> own, Duration elapsed) {
+    loadBoundSteps.addAll(peer.loadBoundSteps());
     Optional<LeaderStep> better = findBetterStep(peer, own);
     int previous = streaks.getOrDefault(peerId, 0);
     int streak = better.isPresent() ? Math.max(previous, 0) + 1 : Math.min(previous, 0) - 1;
@@ -48,7 +54,7 @@ final class TransferPolicy {
   }
 
   /** The first step in which the two differ decides, so leadership cannot oscillate. */
-  private static Optional<LeaderStep> findBetterStep(
+  private Optional<LeaderStep> findBetterStep(
       HealthReport peer, Map<LeaderStep, Duration> own) {
     if (peer.getDuration(LeaderStep.DISK).equals(LeaderStep.FAILED)) {
       return Optional.empty();
@@ -58,7 +64,7 @@ final class TransferPolicy {
       if (isMuchSlower(step, peer.getDuration(step), ownDuration, false)) {
         return Optional.empty();
       }
-      if (isMuchSlower(step, ownDuration, peer.getDuration(step), peer.isRecentLeader())) {
+      if (isMuchSlower(step, ownDuration, peer.getDuration(step), loadBoundSteps.contains(step))) {
         return Optional.of(step);
       }
     }
@@ -66,12 +72,12 @@ final class TransferPolicy {
   }
 
   /**
-   * A leader's load slows its steps. So a replica that is slow without that load, or that was slow
-   * with it, is better only than one that is stuck.
+   * A leader's load slows its steps. So if {@code other} is slow without that load, or a former
+   * leader was slow only with it, {@code other} is better only than a replica that is stuck.
    */
   private static boolean isMuchSlower(
-      LeaderStep step, Duration duration, Duration other, boolean isOtherRecentLeader) {
-    boolean isOtherSuspect = isOtherRecentLeader || other.compareTo(step.threshold) > 0;
+      LeaderStep step, Duration duration, Duration other, boolean isLoadBound) {
+    boolean isOtherSuspect = isLoadBound || other.compareTo(step.threshold) > 0;
     return duration.compareTo(isOtherSuspect ? STUCK_THRESHOLD : step.threshold) > 0
         && duration.compareTo(other.multipliedBy(isOtherSuspect ? MIN_STUCK_RATIO : MIN_RATIO)) > 0;
   }

@@ -1,5 +1,7 @@
 package org.nareva.aggregator.rounds;
 
+import org.nareva.client.TransferMonitor;
+import java.util.Optional;
 import com.google.common.collect.Sets;
 import io.grpc.BindableService;
 import java.io.IOException;
@@ -78,7 +80,13 @@ public final class RegionalRole extends RegionalRounds implements TierRole {
 
   @Override
   public boolean reachesUpstream(Duration timeout) throws InterruptedException {
-    return getSubscription().isConnected(CONNECTED_TIMEOUT) || national.reachesLeader(timeout);
+    // On a slow link, every call waits behind the summary.
+    return getSubscription().isConnected(CONNECTED_TIMEOUT) || national.getTransfers().isLeaderResponsive() || national.reachesLeader(timeout);
+  }
+
+  @Override
+  public Optional<TransferMonitor> findUpstreamTransfers() {
+    return Optional.of(national.getTransfers());
   }
 
   @Override

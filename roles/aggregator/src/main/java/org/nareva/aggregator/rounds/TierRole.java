@@ -1,5 +1,7 @@
 package org.nareva.aggregator.rounds;
 
+import org.nareva.client.TransferMonitor;
+import java.util.Optional;
 import io.grpc.BindableService;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,6 +22,11 @@ public interface TierRole extends RoundRole, AutoCloseable {
 
   /** Returns whether the national leader, or else 5 key holders, answer. Runs on followers too. */
   boolean reachesUpstream(Duration timeout) throws InterruptedException;
+
+  /** Returns the monitor of the transfers to the tier above, if there is one. */
+  default Optional<TransferMonitor> findUpstreamTransfers() {
+    return Optional.empty();
+  }
 
   /** Returns whether a region answers that could store a version. */
   default boolean reachesRegion(Duration timeout) throws InterruptedException {

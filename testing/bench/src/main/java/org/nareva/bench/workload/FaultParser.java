@@ -66,16 +66,16 @@ final class FaultParser {
     return switch (action) {
       case PARTITION -> {
         requireOptions(field, "from", "port");
-        String port = field.find("port").map(f -> f.asEnum(Port.class).name()).orElse("");
-        yield new Fault.Options(
-            parsePeers(field.get("from"), regions), port.toLowerCase(Locale.ROOT), 0, false);
+        yield new Fault.Options(parsePeers(field.get("from"), regions), parsePort(field), 0, false);
       }
-      case SLOW_LINK ->
-          new Fault.Options(
-              List.of(),
-              "",
-              requireOptions(field, "mbit_s").get("mbit_s").asDouble(0.001, 1e6),
-              false);
+      case SLOW_LINK -> {
+        requireOptions(field, "mbit_s", "from", "port");
+        yield new Fault.Options(
+            field.find("from").map(from -> parsePeers(from, regions)).orElse(List.of()),
+            parsePort(field),
+            field.get("mbit_s").asDouble(0.001, 1e6),
+            false);
+      }
       case SLOW_DISK ->
           new Fault.Options(
               List.of(),
@@ -96,6 +96,10 @@ final class FaultParser {
         yield Fault.Options.NONE;
       }
     };
+  }
+
+  private static String parsePort(Field field) {
+    return field.find("port").map(port -> port.asEnum(Port.class).name().toLowerCase(Locale.ROOT)).orElse("");
   }
 
   private static Field requireOptions(Field field, String... names) {
