@@ -9,15 +9,16 @@
 
 // Bounds. Roster 0 lists the first `oldCount` replicas, and roster 1 the first `newCount`.
 int oldCount = 3, newCount = 5, maxEntries = 3, maxTerm = 3, maxRollbacks = 2;
+int isDirected = 0;  // All have roster 1, a rollback goes to entry 0, and commands and elections follow the last one.
 
 // The rules.
-int singleSteps = 1;     // One entry adds or removes one replica.
-int storeBeforeStep = 1; // A step begins only once the watermark covers the previous one.
-int sameRoster = 1;      // A replica takes its mark from all peers only if they list the same replicas.
-int spreadPayloads = 1;  // Before a step, the payload is on a majority of the even-sized set.
-int voteForUnknown = 1;  // A replica may vote for a candidate that its own log does not list.
+int singleSteps = 1;       // One entry adds or removes one replica.
+int storeBeforeStep = 1;   // A step begins only once the watermark covers the previous one.
+int sameRoster = 1;        // A replica takes its mark from all peers only if they list the same replicas.
+int rosterBeforeStep = 1;  // A step begins only once every replica that stays has the roster.
+int spreadPayloads = 1;    // Before a step, the payload is on a majority of the even-sized set.
 
-constexpr int REPLICA_COUNT = 5, ENTRY_CAPACITY = 7;
+constexpr int REPLICA_COUNT = 5, KEPT_COUNT = 3, ENTRY_CAPACITY = 7;
 
 enum Role : Byte { FENCED, FOLLOWER, LEADER };
 enum Violation : Byte { NONE, LOST_RECEIPT };
@@ -38,7 +39,7 @@ struct State {
 
   // The replicas that both rosters list are interchangeable.
   void normalize() {
-    std::sort(replicas, replicas + std::min({oldCount, newCount, REPLICA_COUNT}),
+    std::sort(replicas, replicas + KEPT_COUNT,
               [](const Replica& left, const Replica& right) { return memcmp(&left, &right, sizeof left) < 0; });
   }
 
@@ -88,7 +89,7 @@ struct State {
     const Replica& replica = replicas[voter];
     int position = getPosition(replicas[candidate].log);
     return replica.role != FENCED && isConnected(voter, candidate) && position >= getPosition(replica.log) &&
-           position >= getPosition(replica.mark) && (voteForUnknown || voters[replica.log] >> candidate & 1);
+           position >= getPosition(replica.mark);
   }
 
   // A leader that lacks the watermark would declare a loss, which is right only if no voter that stays has it.
@@ -131,6 +132,7 @@ struct State {
     for (int peer = 0; peer < REPLICA_COUNT; peer++) {
       if (!((next & listed) >> peer & 1)) continue;
       if (!isConnected(index, peer) || replicas[peer].log != leader.log) return false;
+      if (rosterBeforeStep && replicas[peer].roster != leader.roster) return false;
       replicas[peer].hasPayload |= spreadPayloads;
     }
     return createEntry(index, next);
@@ -177,10 +179,11 @@ struct State {
       TRY_STEP(next.replicas[index].roster = 1, "replica %d activates roster 1", index);
       TRY_STEP(next.probeAllPeers(index), "replica %d takes its mark from all peers", index);
       TRY_STEP(next.claimEpoch(index), "replica %d takes the watermark as its mark", index);
-      TRY_STEP(next.createEntry(index, voters[replica.log]), "leader %d writes command %d", index, entryCount);
+      bool isWaiting = isDirected && rollbackCount < maxRollbacks;
+      TRY_STEP(!isWaiting && next.createEntry(index, voters[replica.log]), "leader %d writes command %d", index, entryCount);
       TRY_STEP(next.changeVoters(index), "leader %d changes the voters with entry %d", index, entryCount);
       TRY_STEP(next.storeWatermark(index), "leader %d stores watermark %d", index, replica.log);
-      for (int electors = 1; electors < 1 << REPLICA_COUNT; electors++)
+      for (int electors = 1; electors < 1 << REPLICA_COUNT && !isWaiting; electors++)
         if (std::popcount(unsigned(electors)) == std::popcount(voters[replica.log]) / 2 + 1)
           TRY_STEP(next.electLeader(index, electors), "replica %d is elected by the set %#x", index, electors);
       for (int peer = 0; peer < REPLICA_COUNT; peer++)
@@ -188,7 +191,7 @@ struct State {
       // A restart with an intact disk only removes a vote until the next mark.
       for (int log = 0; log < entryCount; log++)
         for (int roster = 0; roster < 2; roster++)
-          if (log != replica.log || roster != replica.roster)
+          if ((log != replica.log || roster != replica.roster) && !(isDirected && (log || !roster)))
             TRY_STEP(next.restartReplica(index, log, roster), "replica %d restarts with log %d and roster %d", index, log, roster);
     }
   }
@@ -218,9 +221,10 @@ int main(int count, char** arguments) {
   parseOptions(count, arguments,
                {OPTION(oldCount), OPTION(newCount), OPTION(maxEntries), OPTION(maxTerm), OPTION(maxRollbacks),
                 OPTION(singleSteps), OPTION(storeBeforeStep), OPTION(sameRoster), OPTION(spreadPayloads),
-                OPTION(voteForUnknown)});
-  if (std::max(oldCount, newCount) > REPLICA_COUNT || maxEntries >= ENTRY_CAPACITY) {
-    fputs("expected oldCount <= 5, newCount <= 5 and maxEntries <= 6\n", stderr);
+                OPTION(rosterBeforeStep), OPTION(isDirected)});
+  if (std::min(oldCount, newCount) != KEPT_COUNT || std::max(oldCount, newCount) > REPLICA_COUNT ||
+      maxEntries >= ENTRY_CAPACITY) {
+    fputs("expected oldCount and newCount of 3 to 5, one of them 3, and maxEntries <= 6\n", stderr);
     return 2;
   }
   State initial{};
@@ -229,7 +233,7 @@ int main(int count, char** arguments) {
   for (int index = 0; index < REPLICA_COUNT; index++) {
     bool isOld = index < oldCount;
     // The payload is on the majority with the fewest replicas that stay. A new replica has nothing to forget.
-    initial.replicas[index] = {FOLLOWER, isOld, 0, 0, !isOld, isOld && index >= (oldCount - 1) / 2};
+    initial.replicas[index] = {FOLLOWER, isOld, 0, 0, !isOld || isDirected, isOld && index >= (oldCount - 1) / 2};
   }
   initial.replicas[0].role = LEADER;
   Search<State>().runSearch(initial);

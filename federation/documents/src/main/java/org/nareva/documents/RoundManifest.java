@@ -59,13 +59,13 @@ public final class RoundManifest {
     Manifest message = Documents.parse(Manifest.parser(), manifest, maxSize, "manifest");
     RoundSpec spec = RoundSpec.verify(message.getSpec(), roster);
 
-    // A site has one region, so distinct regions of distinct sites list no site twice.
+    Set<String> siteIds = new HashSet<>();
     Set<String> regionIds = new HashSet<>();
     List<Signed> documents = new ArrayList<>();
     List<Header> headers = new ArrayList<>();
     for (ManifestRegion region : message.getRegionsList()) {
       String regionId = region.getRegionId();
-      headers.addAll(SiteHeader.parseRegion(regionId, region.getHeadersList(), spec, roster));
+      headers.addAll(SiteHeader.parseRegion(regionId, region.getHeadersList(), spec, roster, siteIds));
       documents.addAll(region.getHeadersList());
       require(
           regionIds.add(regionId), Reason.DUPLICATE_SITE, "region %s is listed twice", regionId);

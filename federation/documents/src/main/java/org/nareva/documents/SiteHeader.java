@@ -99,7 +99,7 @@ public final class SiteHeader {
       RoundSpec spec,
       Roster roster,
       Predicate<Signed> isVerified) {
-    List<Header> headers = parseRegion(regionId, documents, spec, roster);
+    List<Header> headers = parseRegion(regionId, documents, spec, roster, new HashSet<>());
     verifySignatures(documents, headers, roster, isVerified);
     return headers;
   }
@@ -111,7 +111,7 @@ public final class SiteHeader {
    */
   public static List<Header> verifyAll(
       List<Signed> documents, RoundSpec spec, Roster roster, Predicate<Signed> isVerified) {
-    List<Header> headers = parseDistinct(documents, spec, roster);
+    List<Header> headers = parseDistinct(documents, spec, roster, new HashSet<>());
     verifySignatures(documents, headers, roster, isVerified);
     return headers;
   }
@@ -137,8 +137,8 @@ public final class SiteHeader {
 
   /** Applies every check of {@link #verifyRegion} except the signatures. */
   static List<Header> parseRegion(
-      String regionId, List<Signed> documents, RoundSpec spec, Roster roster) {
-    List<Header> headers = parseDistinct(documents, spec, roster);
+      String regionId, List<Signed> documents, RoundSpec spec, Roster roster, Set<String> listedIds) {
+    List<Header> headers = parseDistinct(documents, spec, roster, listedIds);
     for (Header header : headers) {
       if (!getSite(header, roster).group().equals(regionId)) {
         throw new RefusedException(
@@ -177,13 +177,13 @@ public final class SiteHeader {
     }
   }
 
-  private static List<Header> parseDistinct(List<Signed> documents, RoundSpec spec, Roster roster) {
+  /** Adds each site to {@code listedIds}, and refuses one that is already there. */
+  private static List<Header> parseDistinct(List<Signed> documents, RoundSpec spec, Roster roster, Set<String> listedIds) {
     List<Header> headers = new ArrayList<>();
-    Set<String> siteIds = new HashSet<>();
     for (Signed document : documents) {
       Header header = parse(document);
       String siteId = getSite(header, roster).id();
-      require(siteIds.add(siteId), Reason.DUPLICATE_SITE, "%s is listed twice", siteId);
+      require(listedIds.add(siteId), Reason.DUPLICATE_SITE, "%s is listed twice", siteId);
       checkFederationAndSpend(header, roster);
       checkAgainstSpec(header, spec);
       headers.add(header);

@@ -127,6 +127,14 @@ class CheatingAggregatorTest {
   }
 
   @Test
+  void refusesSiteThatTwoRegionsList() throws Exception {
+    Manifest.Builder manifest = Manifest.parseFrom(allSites).toBuilder();
+    manifest.getRegionsBuilder(1).setHeaders(0, manifest.getRegions(0).getHeaders(0));
+
+    assertNotApproved(Reason.DUPLICATE_SITE, manifest.build().toByteString());
+  }
+
+  @Test
   void refusesInventedSite() {
     Header invented = sites.getFirst().getHeader().toBuilder().setSiteId("region-0-site-9").build();
 

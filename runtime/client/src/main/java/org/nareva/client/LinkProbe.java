@@ -47,22 +47,26 @@ public final class LinkProbe implements AutoCloseable {
    */
   public Duration measureExchange(int size, Duration goal)
       throws IOException, InterruptedException {
-    if (exchangeBytes(1).equals(TIMEOUT)) {
+    if (exchangeBytes(1, TIMEOUT).equals(TIMEOUT)) {
       return TIMEOUT;
     }
-    Duration first = exchangeBytes(size);
+    Duration first = exchangeBytes(size, TIMEOUT);
     return first.compareTo(goal) <= 0 || first.compareTo(THRESHOLD.multipliedBy(3)) > 0
         ? first
-        : Comparators.min(first, exchangeBytes(size));
+        : Comparators.min(first, exchangeBytes(size, TIMEOUT));
+  }
+
+  boolean isSlow(int size) throws IOException, InterruptedException {
+    return exchangeBytes(size, THRESHOLD).equals(THRESHOLD);
   }
 
   void sendReport(LinkReport report) {
     var _ = LinksGrpc.newBlockingStub(channel).withDeadlineAfter(TIMEOUT).reportLinks(report);
   }
 
-  private Duration exchangeBytes(int size) throws IOException, InterruptedException {
+  private Duration exchangeBytes(int size, Duration timeout) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    var stub = LinksGrpc.newFutureStub(channel).withDeadlineAfter(TIMEOUT);
+    var stub = LinksGrpc.newFutureStub(channel).withDeadlineAfter(timeout);
     List<ListenableFuture<PaddingReply>> calls = new ArrayList<>();
     for (int offset = 0; offset < size; offset += MAX_PADDING_SIZE) {
       int length = Math.min(MAX_PADDING_SIZE, size - offset);
@@ -74,10 +78,10 @@ public final class LinkProbe implements AutoCloseable {
     }
     try {
       var _ = Futures.allAsList(calls).get();
-      return Comparators.min(TIMEOUT, Duration.ofNanos(System.nanoTime() - startNanos));
+      return Comparators.min(timeout, Duration.ofNanos(System.nanoTime() - startNanos));
     } catch (ExecutionException e) {
       if (Status.fromThrowable(e).getCode() == Status.Code.DEADLINE_EXCEEDED) {
-        return TIMEOUT;
+        return timeout;
       }
       throw new IOException("the link probe failed", e);
     }

@@ -50,10 +50,10 @@ public final class TransferMonitor {
     return overdueCount.get() > 0;
   }
 
-  /** Returns whether an overdue transfer's connection to the leader still receives bytes. */
+  /** Returns whether a call in progress at the known leader has not waited 1 s for any byte. */
   public boolean isLeaderResponsive() {
     LeaderTracker.Leader leader = tracker.getLeader();
-    return hasOverdueTransfer() && leader != null && !leader.replica().isUnresponsive();
+    return leader != null && !leader.replica().isUnresponsive();
   }
 
   /** Returns the time for {@link LinkProbe#SIZE} bytes to and from the group's known leader. */
@@ -131,23 +131,25 @@ public final class TransferMonitor {
     if (leader == null || followers.isEmpty()) {
       return;
     }
-    LinkReport.Builder report = LinkReport.newBuilder().setLeaderId(leaderId);
-    Duration leaderDuration;
-    try (var probe = new LinkProbe(config, leader)) {
-      leaderDuration = probe.measureExchange(LinkProbe.SIZE / (childCount + 1), LinkProbe.THRESHOLD);
-      report.setLeaderMillis(leaderDuration.toMillis());
+    Member follower = followers.get(ThreadLocalRandom.current().nextInt(followers.size()));
+    int shareSize = LinkProbe.SIZE / (childCount + 1);
+    try (var leaderProbe = new LinkProbe(config, leader)) {
+      Duration leaderDuration = leaderProbe.measureExchange(shareSize, LinkProbe.THRESHOLD);
+      LinkReport.Builder report =
+          LinkReport.newBuilder().setLeaderId(leaderId).setLeaderMillis(leaderDuration.toMillis());
       if (leaderDuration.compareTo(LinkProbe.THRESHOLD) <= 0) {
-        probe.sendReport(report.build());
+        leaderProbe.sendReport(report.build());
         return;
       }
-    }
-    Duration goal = leaderDuration.dividedBy(MIN_RATIO);
-    Member follower = followers.get(ThreadLocalRandom.current().nextInt(followers.size()));
-    try (var probe = new LinkProbe(config, follower)) {
-      // A child with a slow link of its own stops after a small exchange.
-      if (probe.measureExchange(LinkProbe.SIZE / 16, goal).compareTo(goal) < 0) {
-        Duration duration = probe.measureExchange(LinkProbe.SIZE, goal);
+      Duration goal = leaderDuration.dividedBy(MIN_RATIO);
+      try (var probe = new LinkProbe(config, follower)) {
+        // A child with a slow link of its own stops after a small exchange.
+        Duration duration = probe.measureExchange(LinkProbe.SIZE / 16, goal);
         if (duration.compareTo(goal) < 0) {
+          duration = probe.measureExchange(LinkProbe.SIZE, goal);
+        }
+        // The child's own link may have recovered between the two measurements.
+        if (duration.compareTo(goal) < 0 && leaderProbe.isSlow(shareSize)) {
           probe.sendReport(report.setFollowerMillis(Math.max(1, duration.toMillis())).build());
         }
       }

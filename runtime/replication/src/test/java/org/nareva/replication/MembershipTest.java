@@ -141,6 +141,21 @@ class MembershipTest {
   }
 
   @Test
+  void noStepBeginsUntilEveryReplicaHasTheRoster() throws Exception {
+    try (var cluster = TestCluster.start(directory, 3)) {
+      Node leader = cluster.awaitLeader();
+      Node added = cluster.addNode();
+      List<String> ids = cluster.nodes.stream().map(node -> node.id).toList();
+      cluster.getOthers(cluster.getOthers(leader).getFirst()).forEach(node -> node.listedIds = ids);
+      added.start();
+      assertRemainsTrue(() -> leader.group.getVoters().ids().size() == 3, TestCluster.ELECTION_WINDOW);
+
+      cluster.listReplicas(cluster.nodes);
+      cluster.awaitVoters(cluster.nodes);
+    }
+  }
+
+  @Test
   void noStepBeginsWithoutTheWatermarkStore() throws Exception {
     try (var cluster = TestCluster.start(directory, 3)) {
       cluster.store.isAvailable = false;

@@ -181,6 +181,13 @@ final class Oracle {
         Rule.P2_EXACT_SUM, wrongCount == 0, "a payload is not the sum of %s", listed);
     if (tier == Tier.NATIONAL) {
       checkSiteCount(listed.size(), MIN_SITE_COUNT, "a summary");
+      String siteId = listed.getFirst().header().getSiteId();
+      var key = new RegionRound(federation.roster.findMember(siteId).orElseThrow().group(), offer.getRound());
+      scheduler.checkRule(
+          Rule.P3_ONE_SUMMARY,
+          Set.copyOf(offer.getHeadersList()).equals(summaryLists.get(key)),
+          "%s uploads a sum whose list is not committed",
+          key);
     }
   }
 
@@ -279,6 +286,12 @@ final class Oracle {
       if (hasMoved || !assignment.getStandbyId().isEmpty()) {
         movedRounds.add(key);
       }
+      scheduler.checkRule(
+          Rule.P6_RECEIPT,
+          region.getRefusal().getReason() != Reason.REGION_TOO_SMALL
+              || receipts.getOrDefault(key, Set.of()).size() < MIN_SITE_COUNT,
+          "%s is refused as too small, although enough sites hold a receipt",
+          key);
       if (region.hasOffer()) {
         Set<Signed> list = Set.copyOf(region.getOffer().getHeadersList());
         scheduler.checkRule(

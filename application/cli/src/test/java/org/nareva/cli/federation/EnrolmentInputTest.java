@@ -1,5 +1,6 @@
 package org.nareva.cli.federation;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nareva.cli.CommandResult.runCommand;
@@ -275,6 +276,22 @@ class EnrolmentInputTest {
             .orElseThrow();
     assertThat(moved.group()).isEqualTo("west");
     assertThat(moved.signingKey()).isEqualTo(EnrolmentRequest.read(request).member().signingKey());
+  }
+
+  @Test
+  void standbysAreSignedInOrderAndTheDoctorWarnsOfAnUnreachableOne() throws IOException {
+    List<Path> requests = new ArrayList<>(consortium.requestRegion("east", 1, 1));
+    requests.addAll(consortium.requestRegion("south", 1, 0));
+    Path file = consortium.signRoster("--add", requests, "--standbys", "east=north, south", "south=");
+    consortium.installRoster(file, requests);
+
+    Roster roster = RosterFiles.load(file, RootKey.parsePublicKey(consortium.rootPublicKey));
+    assertThat(roster.getHostIds("east")).containsExactly("east", "north", "south");
+    assertThat(roster.getHostIds("south")).containsExactly("south");
+    assertThat(runCommand("doctor", consortium.getNode("east-site-0")).out())
+        .containsPattern("FAIL  east-replica-0 .*no connection")
+        .containsPattern("WARN  south-replica-0 .*needed only while a standby serves a region");
+    assertSignRefused("nowhere", "--standbys", "north=nowhere");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.health;
 
+import org.nareva.aggregator.v1.GroupState;
 import java.util.function.ToIntFunction;
 import java.util.HashMap;
 import java.util.Map;

@@ -44,8 +44,13 @@ final class TransferPolicy {
     return better.filter(
         step ->
             streak >= REQUIRED_WIN_COUNT
-                && elapsed.compareTo(step == LeaderStep.DISK ? MIN_DISK_TIME : MIN_NETWORK_TIME)
+                && elapsed.compareTo(getMinCheckTime(step))
                     >= 0);
+  }
+
+  /** The children have timed their links for seconds before the check begins. */
+  private static Duration getMinCheckTime(LeaderStep step) {
+    return step == LeaderStep.DISK || step == LeaderStep.CHILD_LINK ? MIN_DISK_TIME : MIN_NETWORK_TIME;
   }
 
   boolean hasNoBetterPeer(int peerCount) {

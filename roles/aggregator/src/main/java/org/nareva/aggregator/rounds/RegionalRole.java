@@ -80,8 +80,8 @@ public final class RegionalRole extends RegionalRounds implements TierRole {
 
   @Override
   public boolean reachesUpstream(Duration timeout) throws InterruptedException {
-    // On a slow link, every call waits behind the summary.
-    return getSubscription().isConnected(CONNECTED_TIMEOUT) || national.getTransfers().isLeaderResponsive() || national.reachesLeader(timeout);
+    // On a slow link, every call of a leader waits behind its summary. Its subscription is in progress.
+    return getSubscription().isConnected(CONNECTED_TIMEOUT) || (replica.group.isLeader() && national.getTransfers().isLeaderResponsive()) || national.reachesLeader(timeout);
   }
 
   @Override

@@ -53,6 +53,10 @@ final class AssignmentTransitions {
           "the request has assignment %d, but the region has assignment %d"
               .formatted(number, current.getNumber()));
     }
+    // A replaced group learns the new number too, and the assignee would not await its receipts.
+    if (command.hasRecordReceipts() && !command.getStandbyId().equals(current.getStandbyId())) {
+      throw new RefusedException(Reason.ROUND_NOT_READY, "another group serves the region");
+    }
   }
 
   /** National tier: a region moves between rounds, or while the round awaits it. */

@@ -51,6 +51,9 @@ public final class FailureDetector {
 
   private static final Duration OVERDUE_DELAY = Duration.ofSeconds(3);
 
+  /** A move follows the sites' search delay by 1 s, and a site needs 1 s less than its timeout. */
+  private static final Duration SEARCH_OVERLAP = Duration.ofSeconds(2);
+
   private static final int ROUND_AGE_DIVISOR = 10;
 
   private static final long MAX_OWN_MARGIN_NANOS = Duration.ofSeconds(2).toNanos();
@@ -305,7 +308,8 @@ public final class FailureDetector {
     }
     if (assignmentNumber != round.getAssignment().getNumber()) {
       assignmentNumber = round.getAssignment().getNumber();
-      states.forEach(site -> startAssignment(site, clock.getNowNanos()));
+      long searchNanos = computeSearchNanos(round, states.size());
+      states.forEach(site -> startAssignment(site, clock.getNowNanos(), searchNanos));
     }
     boolean isDerived = schedule.siteTimeout() == null;
     boolean isStartingUp = isDerived && round.getNumber() <= 1 && round.getSpec().isEmpty();
@@ -355,11 +359,23 @@ public final class FailureDetector {
         awaitedCount, nowNanos - roundStartNanos + inheritedAgeNanos);
   }
 
+  /**
+   * A site looks for its standby at most one heartbeat interval after the move, of which its
+   * timeout covers a part. Only a receipt shows that the sites had the shorter interval of a round.
+   */
+  private static long computeSearchNanos(Round round, int siteCount) {
+    Duration interval =
+        round.getAssignment().getRequiredSiteIdsCount() > 0
+            ? HeartbeatPacing.computeRoundInterval(siteCount, Long.MAX_VALUE)
+            : Schedule.IDLE_HEARTBEAT_INTERVAL;
+    return Math.clamp(interval.minus(SEARCH_OVERLAP).toNanos(), 0, Schedule.IDLE_HEARTBEAT_INTERVAL.toNanos());
+  }
+
   /** A site of a region that has just moved here has yet to find this group. */
-  private static void startAssignment(ChildState site, long nowNanos) {
+  private static void startAssignment(ChildState site, long nowNanos, long searchNanos) {
     if (!site.isSubscribed) {
       site.outageEndNanos = OptionalLong.of(nowNanos);
-      site.restartSilence(nowNanos + Schedule.IDLE_HEARTBEAT_INTERVAL.toNanos());
+      site.restartSilence(nowNanos + Math.max(searchNanos, site.wasHeard ? site.silentSinceNanos - nowNanos : 0));
     }
   }
 

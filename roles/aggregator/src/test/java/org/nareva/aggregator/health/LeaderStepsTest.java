@@ -1,5 +1,7 @@
 package org.nareva.aggregator.health;
 
+import java.util.function.ToIntFunction;
+import org.nareva.aggregator.v1.GroupState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -31,7 +33,7 @@ class LeaderStepsTest {
     long payloadSize = (long) dimension * calibration.uploadBits() / Byte.SIZE;
 
     long requiredSize =
-        LeaderSteps.computePayloadSpace(Round.getDefaultInstance(), dimension, siteCount, 0);
+        LeaderSteps.computePayloadSpace(GroupState.getDefaultInstance(), "own", _ -> siteCount, dimension, 0);
 
     assertThat(requiredSize).isGreaterThan(siteCount * payloadSize);
   }
@@ -39,11 +41,24 @@ class LeaderStepsTest {
   @Test
   void spareFilesCountAsAllocatedSpace() {
     long requiredSize =
-        LeaderSteps.computePayloadSpace(Round.getDefaultInstance(), 1_000_000, 40, 0);
+        LeaderSteps.computePayloadSpace(GroupState.getDefaultInstance(), "own", _ -> 40, 1_000_000, 0);
 
     assertThat(
-            LeaderSteps.computePayloadSpace(
-                Round.getDefaultInstance(), 1_000_000, 40, requiredSize))
+            LeaderSteps.computePayloadSpace(GroupState.getDefaultInstance(), "own", _ -> 40, 1_000_000, requiredSize))
         .isZero();
+  }
+
+  @Test
+  void adoptedRegionNeedsSpaceUntilItMovesAway() {
+    GroupState.Builder adopted = GroupState.newBuilder();
+    GroupState.Builder state = GroupState.newBuilder().putAdoptedRegions("adopted", adopted.build());
+    ToIntFunction<String> getSiteCount = id -> id.equals("own") ? 10 : 30;
+    long whileAdopted = LeaderSteps.computePayloadSpace(state.build(), "own", getSiteCount, 1000, 0);
+
+    adopted.getRoundBuilder().setIsReplaced(true);
+    state.putAdoptedRegions("adopted", adopted.build());
+
+    assertThat(whileAdopted).isPositive()
+        .isEqualTo(4 * LeaderSteps.computePayloadSpace(state.build(), "own", getSiteCount, 1000, 0));
   }
 }

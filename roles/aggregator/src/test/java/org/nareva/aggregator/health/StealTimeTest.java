@@ -1,5 +1,7 @@
 package org.nareva.aggregator.health;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -14,11 +16,19 @@ class StealTimeTest {
   void reportsLastCompleteWindowAndIgnoresIdleTime() {
     var steal = new StealTime();
 
-    assertThat(steal.recordSample("cpu  100 0 100 500 0 0 0 9000 0 0")).isZero();
-    assertThat(steal.recordSample("cpu  110 0 100 9000 0 0 0 9100 0 0")).isZero();
-    assertThat(steal.recordSample("cpu  150 0 140 9500 70 0 10 9150 0 0")).hasMillis(1500);
-    assertThat(steal.recordSample("cpu  250 0 140 9500 70 0 10 9150 0 0")).hasMillis(1500);
-    assertThat(steal.recordSample("cpu  350 0 140 9500 70 0 10 9160 0 0")).hasMillis(50);
+    assertThat(steal.recordSample("cpu  100 0 100 500 0 0 0 9000 0 0", 0)).isZero();
+    assertThat(steal.recordSample("cpu  110 0 100 9000 0 0 0 9100 0 0", SECONDS.toNanos(30))).isZero();
+    assertThat(steal.recordSample("cpu  150 0 140 9500 70 0 10 9150 0 0", SECONDS.toNanos(60))).hasMillis(1500);
+    assertThat(steal.recordSample("cpu  250 0 140 9500 70 0 10 9150 0 0", SECONDS.toNanos(90))).hasMillis(1500);
+    assertThat(steal.recordSample("cpu  350 0 140 9500 70 0 10 9160 0 0", SECONDS.toNanos(120))).hasMillis(50);
+  }
+
+  @Test
+  void shortBurstIsAveragedWithTheRestOfItsWindow() {
+    var steal = new StealTime();
+    assertThat(steal.recordSample("cpu  0 0 0 0 0 0 0 0 0 0", 0)).isZero();
+    assertThat(steal.recordSample("cpu  200 0 0 0 0 0 0 200 0 0", SECONDS.toNanos(1))).isZero();
+    assertThat(steal.recordSample("cpu  1000 0 0 0 0 0 0 200 0 0", SECONDS.toNanos(20))).hasMillis(200);
   }
 
   @Test
@@ -32,7 +42,7 @@ class StealTimeTest {
     var policy = new TransferPolicy();
     var peer =
         new HealthReport(
-            false,
+            Set.of(),
             Maps.toMap(
                 List.of(LeaderStep.values()),
                 step -> Duration.ofMillis(step == LeaderStep.COMPUTE ? peerMillis : 0)));

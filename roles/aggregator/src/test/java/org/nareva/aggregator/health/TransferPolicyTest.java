@@ -1,5 +1,9 @@
 package org.nareva.aggregator.health;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.nareva.client.LinkProbe;
+import java.util.Set;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
@@ -30,7 +34,7 @@ class TransferPolicyTest {
     var all =
         Maps.toMap(
             List.of(LeaderStep.values()), step -> durations.getOrDefault(step, Duration.ZERO));
-    return HealthReport.decode(new HealthReport(isRecentLeader, all).encode());
+    return HealthReport.decode(new HealthReport(isRecentLeader ? Set.of(LeaderStep.values()) : Set.of(), all).encode());
   }
 
   private static Optional<LeaderStep> decideTransfer(
@@ -63,24 +67,14 @@ class TransferPolicyTest {
         .isEmpty();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a trial of the upstream link is not timed",
-      withExceptions = MultipleFailuresError.class)
-  void slowUpstreamLinkMovesLeadership() {
-    StepTrials.Performer slowLink =
-        _ -> {
-          Thread.sleep(LeaderSteps.TIMEOUT.dividedBy(2));
-          return true;
-        };
-    try (var trials = new StepTrials(slowLink, () -> 0)) {
-      StepTrials.Trial trial = trials.startTrial(UPSTREAM, Duration.ZERO);
-      assertThat(trial.awaitDone(Duration.ofMinutes(1))).isTrue();
+  @ParameterizedTest
+  @EnumSource(names = {"UPLINK", "CHILD_LINK"})
+  void slowLinkMovesLeadershipUnlessThePeersLinkIsSlowToo(LeaderStep link) {
+    var fastPeer = createReport(false, Map.of(link, ofMillis(130), CHILDREN, FAILED));
+    assertThat(decideTransfer(Map.of(link, ofMillis(850)), fastPeer)).hasValue(link);
 
-      Optional<LeaderStep> step = decideTransfer(Map.of(UPSTREAM, trial.getDuration()), HEALTHY);
-
-      assertSoftly(softly -> softly.assertThat(step).hasValue(UPSTREAM));
-    }
+    var slowPeer = createReport(false, Map.of(link, ofMillis(550)));
+    assertThat(decideTransfer(Map.of(link, LinkProbe.TIMEOUT), slowPeer)).isEmpty();
   }
 
   @Test
@@ -92,17 +86,15 @@ class TransferPolicyTest {
     }
   }
 
-  /** A summary saturates the uplink of whichever replica leads. */
   @Test
-  @ExpectedToFail(
-      value = "the leader's own upload fails its trial, which idle peers pass",
-      withExceptions = MultipleFailuresError.class)
-  void equallySlowUplinksDoNotReturnLeadershipToARecentLeader() {
-    HealthReport idleRecentLeader = createReport(true, Map.of());
-
-    Optional<LeaderStep> step = decideTransfer(Map.of(UPSTREAM, FAILED), idleRecentLeader);
-
-    assertSoftly(softly -> softly.assertThat(step).isEmpty());
+  void stepThatWasSlowAtTheLastLeaderTooDoesNotMoveToAThirdReplica() {
+    var formerLeader = new HealthReport(Set.of(DISK), HEALTHY.durations());
+    var policy = new TransferPolicy();
+    for (int count = 0; count < 9; count++) {
+      assertThat(policy.recordReport("former", formerLeader, Map.of(DISK, ofMillis(900)), ELAPSED)).isEmpty();
+      assertThat(policy.recordReport("third", HEALTHY, Map.of(DISK, ofMillis(900)), ELAPSED)).isEmpty();
+    }
+    assertThat(decideTransfer(Map.of(COPY, ofMillis(900)), formerLeader)).hasValue(COPY);
   }
 
   @Test

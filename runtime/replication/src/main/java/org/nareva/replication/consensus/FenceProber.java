@@ -55,7 +55,7 @@ final class FenceProber {
     this.config = config;
     this.network = network;
     this.voters = voters;
-    probeRequest = createRequest();
+    probeRequest = createRequest(config);
     probe = new FenceProbe(config.getOtherIds());
   }
 
@@ -63,7 +63,7 @@ final class FenceProber {
    * Names the listed replicas, so that a disk from before a change of them cannot take some of its
    * peers for all. It waits for its peers' roster instead.
    */
-  private byte[] createRequest() {
+  static byte[] createRequest(GroupConfig config) {
     return (config.groupId() + " of " + new TreeSet<>(config.replicaIds().get()))
         .getBytes(StandardCharsets.UTF_8);
   }
@@ -90,7 +90,7 @@ final class FenceProber {
   /** Answers a peer's request with {@code report}, whatever this replica's own fence says. */
   byte[] answerRequest(ByteBuffer received, CheckedSupplier<Report, IOException> report)
       throws IOException {
-    byte[] expected = createRequest();
+    byte[] expected = createRequest(config);
     if (!received.equals(ByteBuffer.wrap(expected))) {
       throw new IOException(
           "the request is not addressed to group " + new String(expected, StandardCharsets.UTF_8));
@@ -108,7 +108,7 @@ final class FenceProber {
     for (PeerClient peer : answeringPeers) {
       reports.put(
           peer.getId(),
-          Futures.await(startPositionCall(peer, createRequest()), CALL_TIMEOUT).report());
+          Futures.await(startPositionCall(peer, createRequest(config)), CALL_TIMEOUT).report());
     }
     var check = createCheck(reports);
     if (voters.get().isMajorityWith(answeringPeers.stream())
@@ -129,7 +129,7 @@ final class FenceProber {
    * an uncommitted entry that has since been lost.
    */
   void runStep(boolean hasLeader, CheckedSupplier<Report, IOException> ownReport) {
-    byte[] request = createRequest();
+    byte[] request = createRequest(config);
     if ((fence.mark() != null && hasLeader) || !Arrays.equals(request, probeRequest)) {
       probeRequest = request;
       probe = new FenceProbe(config.getOtherIds());

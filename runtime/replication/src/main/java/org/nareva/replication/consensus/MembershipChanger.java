@@ -132,7 +132,8 @@ public final class MembershipChanger {
     Set<String> next = new HashSet<>(current);
     boolean isAddition = !next.remove(changedId) && next.add(changedId);
     Voters joint = Voters.createJoint(config.selfId(), current, next);
-    callPeers(next, joint, PeerMethod.DISCARD_PROBE);
+    // Each must list the same replicas, so that any one of them can update an old disk's roster.
+    callPeers(next, joint, PeerMethod.GET_LOG_POSITION);
     // Old disks that restart by the watermark then know the voters to within this step.
     var _ = node.getCalls().commitStartEntry();
     node.getWatermarks().awaitStored();
@@ -192,8 +193,9 @@ public final class MembershipChanger {
     if (!joint.isMajorityWith(peers.stream())) {
       throw new IOException("the roster lists no majority of the voters " + joint.ids());
     }
+    byte[] request = FenceProber.createRequest(config);
     for (var call :
-        peers.stream().map(peer -> peer.startCall(method, new byte[0], CALL_TIMEOUT)).toList()) {
+        peers.stream().map(peer -> peer.startCall(method, request, CALL_TIMEOUT)).toList()) {
       var _ = Futures.await(call);
     }
   }

@@ -36,11 +36,15 @@ final class LocalNetwork implements Network {
 
   /** A link, and its rate without faults. A site's own link has no single target. */
   private record Hop(String dialerId, String targetId, String protocol, Link link, double rate) {
-    boolean isAffectedBy(NodeFault fault) {
+    boolean isAffectedBy(NodeFault fault, Set<String> siteIds) {
       boolean isDialer = dialerId.equals(fault.nodeId());
+      boolean isListed =
+          dialerId.equals(ALL_SITES)
+              ? fault.action() == Fault.Action.SLOW_LINK && fault.peerIds().stream().anyMatch(siteIds::contains)
+              : fault.peerIds().contains(isDialer ? targetId : dialerId);
       return fault.action().affectsLinks()
           && (isDialer || targetId.equals(fault.nodeId()))
-          && (fault.peerIds().isEmpty() || fault.peerIds().contains(isDialer ? targetId : dialerId))
+          && (fault.peerIds().isEmpty() || isListed)
           && (fault.port().isEmpty() || fault.port().equals(protocol));
     }
   }
@@ -105,7 +109,7 @@ final class LocalNetwork implements Network {
     for (Hop hop : hops) {
       boolean cut = false;
       double rate = hop.rate();
-      for (NodeFault fault : faults.stream().filter(hop::isAffectedBy).toList()) {
+      for (NodeFault fault : faults.stream().filter(each -> hop.isAffectedBy(each, slowdownsBySite.keySet())).toList()) {
         if (fault.action() == Fault.Action.SLOW_LINK) {
           rate = rate == 0 ? fault.amount() : Math.min(rate, fault.amount());
         } else {
