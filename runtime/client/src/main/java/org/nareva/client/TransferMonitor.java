@@ -33,6 +33,7 @@ public final class TransferMonitor {
   private static final long INTERVAL_MILLIS_PER_CHILD = 500;
 
   private static final int MIN_RATIO = 4;
+  private static final Duration FAST_DURATION = LinkProbe.THRESHOLD.dividedBy(MIN_RATIO);
 
   private final NodeConfig config;
   private final String groupId;
@@ -50,12 +51,6 @@ public final class TransferMonitor {
     return overdueCount.get() > 0;
   }
 
-  /** Returns whether a call in progress at the known leader has not waited 1 s for any byte. */
-  public boolean isLeaderResponsive() {
-    LeaderTracker.Leader leader = tracker.getLeader();
-    return leader != null && !leader.replica().isUnresponsive();
-  }
-
   /** Returns the time for {@link LinkProbe#SIZE} bytes to and from the group's known leader. */
   public Duration measureLeaderLink() throws IOException, InterruptedException {
     LeaderTracker.Leader leader = tracker.discoverLeader(LinkProbe.THRESHOLD);
@@ -65,7 +60,7 @@ public final class TransferMonitor {
             .findMember(leader == null ? "" : leader.replica().id())
             .orElseThrow(() -> new IOException("group " + groupId + " has no known leader"));
     try (var probe = new LinkProbe(config, member)) {
-      return probe.measureExchange(LinkProbe.SIZE, LinkProbe.THRESHOLD.dividedBy(MIN_RATIO));
+      return probe.measureExchange(LinkProbe.SIZE, FAST_DURATION);
     }
   }
 
@@ -146,7 +141,7 @@ public final class TransferMonitor {
         // A child with a slow link of its own stops after a small exchange.
         Duration duration = probe.measureExchange(LinkProbe.SIZE / 16, goal);
         if (duration.compareTo(goal) < 0) {
-          duration = probe.measureExchange(LinkProbe.SIZE, goal);
+          duration = probe.measureExchange(LinkProbe.SIZE, FAST_DURATION);
         }
         // The child's own link may have recovered between the two measurements.
         if (duration.compareTo(goal) < 0 && leaderProbe.isSlow(shareSize)) {

@@ -384,7 +384,8 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
         }
       }
       if (policy.hasNoBetterPeer(calls.size())) {
-        toleratedDurations = own;
+        // Each report of a child names a faster peer, so the next is worth a check.
+        toleratedDurations = Maps.filterKeys(own, step -> step != LeaderStep.CHILD_LINK);
         toleranceEndNanos = System.nanoTime() + TOLERANCE_NANOS;
         return;
       }

@@ -1,5 +1,8 @@
 package org.nareva.aggregator.rounds;
 
+import org.nareva.replication.Futures;
+import org.nareva.config.Roster;
+import org.nareva.client.GroupClient;
 import org.nareva.client.TransferMonitor;
 import java.util.Optional;
 import com.google.common.collect.Sets;
@@ -80,8 +83,16 @@ public final class RegionalRole extends RegionalRounds implements TierRole {
 
   @Override
   public boolean reachesUpstream(Duration timeout) throws InterruptedException {
-    // On a slow link, every call of a leader waits behind its summary. Its subscription is in progress.
-    return getSubscription().isConnected(CONNECTED_TIMEOUT) || (replica.group.isLeader() && national.getTransfers().isLeaderResponsive()) || national.reachesLeader(timeout);
+    if (getSubscription().isConnected(CONNECTED_TIMEOUT)) {
+      return true;
+    }
+    if (!replica.group.isLeader()) {
+      return national.reachesLeader(timeout);
+    }
+    // On a slow link, each call on the leader's own connections waits behind its summary.
+    try (var unloaded = new GroupClient(replica.config, Roster.NATIONAL_GROUP, List.of())) {
+      return Futures.awaitSuccesses(List.of(national, unloaded), 1, client -> client.reachesLeader(timeout));
+    }
   }
 
   @Override
