@@ -8,7 +8,10 @@ import static org.nareva.documents.testing.TestFederation.getHeaders;
 import static org.nareva.documents.testing.TestFederation.sumMasked;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,11 +23,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.nareva.documents.testing.TestFederation;
 import org.nareva.documents.testing.TestFederation.Contribution;
 import org.nareva.masking.Ring;
+import org.nareva.masking.Segment;
 import org.nareva.masking.Vectors;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Header;
 import org.nareva.tensors.IntSource;
-import org.nareva.tensors.IntStore;
 
 class UnmaskingTest {
   private static RoundSpec spec;
@@ -114,12 +117,40 @@ class UnmaskingTest {
     assertThat(unmask()).isEmpty();
   }
 
+  @Test
+  void packsSeveralSegmentsAsTheyAreUnmasked(@TempDir Path directory) throws IOException {
+    var federation = new TestFederation(directory, Segment.LENGTH + 40_000, 8, List.of(8));
+    RoundSpec largeSpec = federation.createSpec(1, MODEL_HASH, federation.createRoundKeys(1));
+    List<Contribution> large = federation.createContributions(largeSpec);
+    int[] largeKeySum = new int[Ring.DEGREE];
+    large.forEach(
+        c -> Vectors.add(largeSpec.getModulus(), largeKeySum, 0, c.key(), 0, Ring.DEGREE));
+    IntSource total = IntSource.wrap(sumMasked(largeSpec, large));
+    Path file = directory.resolve("aggregate");
+
+    try (OutputStream output = Files.newOutputStream(file)) {
+      Unmasking.AggregateReader packer = values -> PackedAggregate.write(output, largeSpec, values);
+      assertThat(Unmasking.removeMask(total, largeKeySum, largeSpec, getHeaders(large), packer))
+          .isTrue();
+    }
+
+    int[] stored = PackedAggregate.open(file, largeSpec).toArray();
+    assertThat(Arrays.mismatch(stored, TestFederation.sumReleases(large))).isEqualTo(-1);
+  }
+
+  @Test
+  void readerThatSkipsValuesFailsTheFingerprint() {
+    assertThatThrownBy(
+            () -> Unmasking.removeMask(IntSource.wrap(maskedTotal), keySum, spec, headers, _ -> {}))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("fingerprint");
+  }
+
   private Optional<int[]> unmask() throws IOException {
     return unmask(shareSums);
   }
 
   private Optional<int[]> unmask(Map<Integer, int[]> answers) throws IOException {
-    return Unmasking.unmask(
-        IntSource.wrap(maskedTotal), answers, spec, headers, IntStore.wrap(aggregate));
+    return TestFederation.unmaskTotal(maskedTotal, answers, spec, headers, aggregate);
   }
 }

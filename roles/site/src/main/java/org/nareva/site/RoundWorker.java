@@ -14,6 +14,7 @@ import org.nareva.config.Settings;
 import org.nareva.documents.SiteHeader;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.Refusal;
@@ -179,6 +180,7 @@ final class RoundWorker implements Runnable {
             drawRelease(draw);
           } finally {
             site.storageMonitor().suspendProbes(Duration.ZERO);
+            site.subscription().updateNextHeartbeat(ChildReport.Builder::clearGrantRequest);
           }
           if (outcomeReported) {
             return;
@@ -190,7 +192,7 @@ final class RoundWorker implements Runnable {
           if (!SiteStateMachine.isClosed(round, view)) {
             outcomeReported = true;
             site.subscription()
-                .updateReport(report -> report.setFinishedRound(round).clearRefusal());
+                .updateNextHeartbeat(report -> report.setFinishedRound(round).clearRefusal());
             site.updateCheckIn();
           }
           return;
@@ -269,7 +271,7 @@ final class RoundWorker implements Runnable {
     release.awaitEnd();
     // An earlier report would reveal when the payload was complete.
     SiteBudget budget = site.createBudgetReport();
-    site.subscription().updateReport(report -> report.setBudget(budget));
+    site.subscription().updateNextHeartbeat(report -> report.setBudget(budget));
   }
 
   /**

@@ -18,6 +18,7 @@ import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
 import org.nareva.aggregator.spend.HeaderForwarder;
 import org.nareva.aggregator.state.Action;
+import org.nareva.aggregator.state.HeartbeatPacing;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.LostReceipts;
 import org.nareva.aggregator.state.PolicyClock;
@@ -95,6 +96,9 @@ public class RegionalRounds implements RoundRole {
 
   private volatile HostNotice notice = HostNotice.getDefaultInstance();
 
+  /** Only the leader loop uses it. */
+  private ChildReport lastReport = ChildReport.getDefaultInstance();
+
   /** The last wasted round after which this replica has passed a trial upload. */
   private volatile long passedTrialRound;
 
@@ -125,9 +129,6 @@ public class RegionalRounds implements RoundRole {
   @Override
   public void bindMethods(MethodBinder binder, Authorizer authorizer) {
     binder.bindUnary(
-        AggregatorGrpc.getRequestGrantMethod(),
-        request -> grants.handleRequest(requireSite(authorizer), request));
-    binder.bindUnary(
         AggregatorGrpc.getGetSpendMethod(),
         request -> getSpend(requireSite(authorizer), request.getNonce()));
   }
@@ -152,6 +153,11 @@ public class RegionalRounds implements RoundRole {
           Reason.ROUND_NOT_READY, "this group has not adopted " + site.group());
     }
     return site.id();
+  }
+
+  @Override
+  public Optional<GrantIssuer> createGrantIssuer() {
+    return Optional.of(grants.createIssuer());
   }
 
   @Override
@@ -286,10 +292,9 @@ public class RegionalRounds implements RoundRole {
             .filter(_ -> !Rounds.isInProgress(round));
     boolean canOpen =
         openingFailureCount.get() < OPENING_FAILURE_LIMIT && !hasBlockedDisk && trial.isEmpty();
-    subscription.updateReport(
-        _ ->
-            (canOpen ? report : RegionalPolicy.withdrawCheckIn(report))
-                .toBuilder().setHasBlockedDisk(hasBlockedDisk).setHasWithdrawn(!canOpen));
+    sendReport(
+        (canOpen ? report : RegionalPolicy.withdrawCheckIn(report))
+            .toBuilder().setHasBlockedDisk(hasBlockedDisk).setHasWithdrawn(!canOpen).build());
     // A group that cannot commit a move still has to send its sites away.
     boolean isDetached =
         clock.hasElapsed(subscription.getAnsweredAtNanos(), Schedule.SEARCH_DELAY)
@@ -301,6 +306,7 @@ public class RegionalRounds implements RoundRole {
         Sets.union(
             RegionalPolicy.decide(round, inputs),
             LostReceipts.decideActions(timed.state(), liveness));
+    actions = Sets.union(actions, grants.decideCommits());
     actions = Sets.union(actions, trial.<Set<Action>>map(Set::of).orElse(Set.of()));
     if (replica.home.isStorageUnavailable || trial.isPresent()) {
       // The national tier does not await a region that has withdrawn before its opening.
@@ -313,6 +319,7 @@ public class RegionalRounds implements RoundRole {
   public void perform(Action action) throws IOException, InterruptedException {
     switch ((Action.Regional) action) {
       case Action.FetchModelAndOpen fetch -> fetchModelAndOpen(fetch);
+      case Action.RenewGrant renewal -> replica.commit(renewal.command());
       case Action.CheckReceipts check -> checkReceipts(check);
       case Action.ForwardShares forwarding ->
           new ShareForwarder(replica, national, forwarding.round()).run();
@@ -328,6 +335,15 @@ public class RegionalRounds implements RoundRole {
   public void close() {
     otherHosts.close();
     national.close();
+  }
+
+  private void sendReport(ChildReport report) {
+    if (HeartbeatPacing.isUrgent(lastReport, report)) {
+      subscription.updateReport(_ -> report.toBuilder());
+    } else {
+      subscription.updateNextHeartbeat(_ -> report.toBuilder());
+    }
+    lastReport = report;
   }
 
   private RegionalPolicy.Inputs getInputs() {
