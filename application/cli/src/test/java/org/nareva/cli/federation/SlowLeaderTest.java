@@ -1,5 +1,12 @@
 package org.nareva.cli.federation;
 
+import org.nareva.aggregator.health.LeaderStep;
+import org.nareva.config.Role;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -52,6 +59,38 @@ class SlowLeaderTest {
 
       InProcessFederation.waitUntil(() -> !leaderIds.getLast().equals(slowId));
       assertThat(steppedDownIds).containsExactly(slowId);
+    }
+  }
+
+  /** The cap follows the leadership, so an election for another cause only delays the result. */
+  @ParameterizedTest
+  @CsvSource({"SITE, CHILD_LINK", "NATIONAL, UPLINK"})
+  void leaderWithOneSlowApiLinkStepsDown(Role otherEnd, LeaderStep expectedStep) throws Exception {
+    Duration timeout = InProcessFederation.TIMEOUT;
+    var schedule = new Schedule(Duration.ZERO, timeout, timeout, timeout, timeout, 100, false);
+    Settings settings = Settings.create(200_000, new Budget(8, 1e-6, 100), 8, schedule);
+    FederationFile plan = FederationFile.createLocal(settings, List.of(8), 3, 3);
+    Set<LeaderStep> transferSteps = ConcurrentHashMap.newKeySet();
+    try (var network = new FaultyNetwork();
+        var federation =
+            new InProcessFederation(
+                Provisioner.create(network.routeNodes(plan), directory.resolve("nodes")))) {
+      federation.aggregatorListener =
+          (id, event) -> {
+            if (!id.startsWith("region-")) {
+              return;
+            }
+            if (event instanceof AggregatorEvent.LeadershipChanged change) {
+              network
+                  .findLinks((first, second) -> first.id().equals(id) && second.role() == otherEnd)
+                  .forEach(link -> link.bytesPerSecond = change.leader() ? 20_000 : 0);
+            } else if (event instanceof AggregatorEvent.SteppingDown transfer) {
+              transferSteps.add(transfer.step());
+            }
+          };
+      federation.startNodes();
+
+      InProcessFederation.waitUntil(() -> transferSteps, steps -> steps.contains(expectedStep));
     }
   }
 }

@@ -310,7 +310,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
       boolean isCopyDue =
           Rounds.isInProgress(round)
               && (lastCheckNanos - lastChangeNanos < MAX_ROUND_CHECK_INTERVAL_NANOS
-                  || round.getChildrenList().stream().anyMatch(child -> child.hasOffer()));
+                  || hasReservedUpload());
       due.addAll(IDLE_STEPS);
       if (isCopyDue) {
         due.add(LeaderStep.COPY);
@@ -416,14 +416,14 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
             : Duration.ZERO;
     Duration limit =
         Comparators.max(step.threshold, Comparators.min(tolerated, LeaderSteps.TIMEOUT));
-    return !(step == LeaderStep.COMPUTE ? isFinishingRound() : isBusy)
+    return !(step == LeaderStep.COMPUTE ? hasReservedUpload() : isBusy)
         && duration.compareTo(limit) > 0;
   }
 
-  /** A successor would have to add the accepted payloads again, which takes up to 2 s. */
-  private boolean isFinishingRound() {
+  /** A successor would have to resume the uploads, and add the accepted payloads again. */
+  private boolean hasReservedUpload() {
     Round round = replica.getRound();
-    return Rounds.isInProgress(round) && !Rounds.getAcceptedChildren(round).isEmpty();
+    return Rounds.isInProgress(round) && round.getChildrenList().stream().anyMatch(child -> child.hasOffer());
   }
 
   private static HealthReport readReport(Future<byte[]> call) {

@@ -23,6 +23,11 @@ public final class AssignmentPolicy {
   /** Covers a regional election and the new leader's discovery of the national leader. */
   static final Duration MOVE_TIMEOUT = Duration.ofSeconds(6);
 
+  private static final Duration MAX_MOVE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** 64 Mbit/s. */
+  private static final long UPLOAD_BYTES_PER_MILLI = 8000;
+
   /** A group whose reports are further apart has had an outage, or the national leader has. */
   private static final Duration MAX_REPORT_INTERVAL = Duration.ofSeconds(3);
 
@@ -104,6 +109,9 @@ public final class AssignmentPolicy {
   private Optional<String> selectTarget(Child region) {
     String assigneeId = Assignments.getAssigneeId(region.getId(), region.getAssignment());
     List<String> hostIds = roster.getHostIds(region.getId());
+    if (hostIds.contains(assigneeId) && isUploadingSummary(region)) {
+      return Optional.empty();
+    }
     if (!hostIds.contains(assigneeId)
         || (!assigneeId.equals(region.getId()) && mayReturn(region))) {
       return Optional.of(region.getId());
@@ -120,6 +128,14 @@ public final class AssignmentPolicy {
         .findFirst();
   }
 
+  /** On a slow link, the reports wait behind the summary, whose bytes keep the region from being silent. */
+  private boolean isUploadingSummary(Child region) {
+    return Rounds.isInProgress(round)
+        && region.hasOffer()
+        && !regions.reports().containsKey(region.getId())
+        && !regions.silentIds().contains(region.getId());
+  }
+
   /**
    * Counts only the silence during which the leader has heard {@code target}. So neither a national
    * failover nor the leader's own outage moves a region.
@@ -132,9 +148,17 @@ public final class AssignmentPolicy {
         target.sinceNanos()
             + (assignee == null ? 0 : Math.max(0, assignee.lastNanos() - target.sinceNanos()));
     Duration siteTimeout = roster.getSettings().schedule().siteTimeout();
+    Duration timeout = computeMoveTimeout(round, roster.getSettings().dimension());
     return clock.hasElapsed(
-        startNanos,
-        siteTimeout == null ? MOVE_TIMEOUT : Comparators.max(siteTimeout, MOVE_TIMEOUT));
+        startNanos, siteTimeout == null ? timeout : Comparators.max(siteTimeout, timeout));
+  }
+
+  /** A move discards the partial uploads, so it first waits about as long as one upload takes. */
+  static Duration computeMoveTimeout(Round round, int dimension) {
+    long payloadSize =
+        StoragePolicy.isBeforeSpec(round) ? 0 : PayloadSizes.estimateRelease(round, dimension);
+    return Duration.ofMillis(
+        Math.clamp(payloadSize / UPLOAD_BYTES_PER_MILLI, MOVE_TIMEOUT.toMillis(), MAX_MOVE_TIMEOUT.toMillis()));
   }
 
   /** In a round, a return repeats the uploads, so it happens only if the standby lacks 8 sites. */

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.state;
 
+import org.nareva.protocol.v1.Spec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -45,6 +46,18 @@ class AssignmentPolicyTest {
     national.apply(
         Commands.createNationalOpen(1, roster, BlobRef.getDefaultInstance(), List.of())
             .toBuilder());
+  }
+
+  @Test
+  void moveOfLargeUploadsWaitsLonger() {
+    var group = new TestGroup(Tier.NATIONAL);
+    assertThat(AssignmentPolicy.computeMoveTimeout(group.getRound(), 110_000_000)).hasSeconds(6);
+
+    Spec spec = Spec.newBuilder().setModulus(2049).build();
+    Round round = Round.newBuilder().setNumber(1).setPhase(Phase.PHASE_COLLECTING).setSpec(spec.toByteString()).build();
+    assertThat(AssignmentPolicy.computeMoveTimeout(round, 1_000_000)).hasSeconds(6);
+    assertThat(AssignmentPolicy.computeMoveTimeout(round, 110_000_000).toSeconds()).isEqualTo(20);
+    assertThat(AssignmentPolicy.computeMoveTimeout(round, 1_000_000_000)).hasSeconds(30);
   }
 
   @Test

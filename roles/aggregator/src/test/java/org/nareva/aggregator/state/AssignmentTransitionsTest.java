@@ -50,6 +50,7 @@ class AssignmentTransitionsTest {
                 .addRequiredSiteIds("s1")
                 .build());
     national.assertRefused(createReceipts(0, "s2"), Reason.ROUND_NOT_READY);
+    national.assertRefused(createReceipts(1, "s2").clearStandbyId(), Reason.ROUND_NOT_READY);
     national.assertRefused(createReservation(0, 0, 8), Reason.ROUND_NOT_READY);
     national.assertRefused(createMove(0, ""), Reason.ROUND_NOT_READY);
     national.assertRefused(createDecline("c0"), Reason.ROUND_NOT_READY);
@@ -230,6 +231,7 @@ class AssignmentTransitionsTest {
 
   private static Command.Builder createReceipts(long assignmentNumber, String... siteIds) {
     return Commands.forChild(1, "c0")
+        .setStandbyId(assignmentNumber == 0 ? "" : "c1")
         .setRecordReceipts(
             ReceiptBatch.newBuilder()
                 .setRound(1)
