@@ -7,8 +7,10 @@ import java.util.List;
 import org.nareva.config.Optimizer;
 import org.nareva.config.Roster;
 import org.nareva.config.Settings;
+import org.nareva.config.TaskKind;
 import org.nareva.derivation.DeltaOptimizer.ModelPaths;
 import org.nareva.documents.RoundSpec;
+import org.nareva.documents.SiteHeader;
 import org.nareva.masking.Segment;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.ModelDescription;
@@ -19,6 +21,7 @@ import org.nareva.model.hospital.HospitalOptimizer;
 import org.nareva.model.hospital.RiskCalibration;
 import org.nareva.model.nesterov.NesterovOptimizer;
 import org.nareva.model.patient.NewtonOptimizer;
+import org.nareva.privacy.Budget;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Release;
 import org.nareva.privacy.SumRange;
@@ -40,6 +43,7 @@ public final class ServerStep {
   private static final double FAILURE_DEVIATIONS = 3;
   private static final double MIN_TRAINED_FRACTION = 1e-6;
 
+  private final TaskKind kind;
   private final Settings settings;
   private final IntSource aggregate;
   private final double rosterWeight;
@@ -49,6 +53,7 @@ public final class ServerStep {
   private final int siteCount;
 
   private ServerStep(
+      TaskKind kind,
       Settings settings,
       int mechanism,
       double rosterWeight,
@@ -56,6 +61,7 @@ public final class ServerStep {
       IntSource aggregate,
       int siteCount,
       Turnout listedTurnout) {
+    this.kind = kind;
     this.settings = settings;
     this.mechanism = mechanism;
     this.rosterWeight = rosterWeight;
@@ -76,8 +82,9 @@ public final class ServerStep {
             .mapToDouble(header -> roster.findMember(header.getSiteId()).orElseThrow().weight())
             .sorted()
             .reduce(0, Double::sum);
-    Settings settings = roster.getSettings();
+    Settings settings = spec.getRoster().getSettings();
     return new ServerStep(
+        spec.getRoster().getTaskKind(),
         settings,
         spec.getMessage().getMechanism(),
         roster.getTotalWeight(),
@@ -116,6 +123,7 @@ public final class ServerStep {
       double rosterWeight,
       long remainingRounds) {
     return new ServerStep(
+        TaskKind.TRAINING,
         settings,
         RoundSpec.selectMechanism(settings),
         rosterWeight,
@@ -216,6 +224,12 @@ public final class ServerStep {
 
   /** As {@link #apply(Path)}. Overwrites the values of {@code previousState}. */
   public Checkpoint apply(FloatTensors previousState) throws IOException {
+    return switch (kind) {
+      case TRAINING -> applyTraining(previousState);
+    };
+  }
+
+  private Checkpoint applyTraining(FloatTensors previousState) throws IOException {
     RotatedTotal.ScaledValues total =
         calibration.sumRange() == SumRange.ROTATED
             ? new RotatedTotal(aggregate).restoreAll()
@@ -309,12 +323,21 @@ public final class ServerStep {
       Settings settings, RoundSpec spec, List<Header> headers, int floor) {
     long totalSpent =
         headers.stream().mapToLong(Header::getTotalSpent).sorted().limit(floor).max().orElseThrow();
-    long affordableRounds = (settings.budget().getCap() - totalSpent) / spec.getCost();
+    long taskSpent =
+        headers.stream()
+            .mapToLong(SiteHeader::getTaskSpent)
+            .sorted()
+            .limit(floor)
+            .max()
+            .orElseThrow();
+    Budget budget = settings.budget();
+    long affordableRounds =
+        Math.min(budget.getCap() - totalSpent, budget.getTaskCap() - taskSpent) / spec.getCost();
     long maxRounds = settings.schedule().maxRounds();
     return Math.max(
         0,
         maxRounds == 0
             ? affordableRounds
-            : Math.min(affordableRounds, maxRounds - spec.getRound()));
+            : Math.min(affordableRounds, maxRounds - spec.getTaskRound()));
   }
 }

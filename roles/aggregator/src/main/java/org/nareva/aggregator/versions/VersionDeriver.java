@@ -19,6 +19,7 @@ import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.StoredFiles;
+import org.nareva.aggregator.state.Tasks;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.KeySum;
 import org.nareva.aggregator.v1.PendingVersion;
@@ -34,6 +35,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.TaskPosition;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.DurableFiles;
 import org.nareva.storage.TaskFailures;
@@ -113,12 +115,13 @@ public final class VersionDeriver {
   public Version deriveVersion(GroupState state, KeySum keySum, @Nullable Unmasked unmasked)
       throws IOException {
     Version position =
-        new VersionWriter(replica)
-            .createVersion()
-            .setRoster(Rosters.getActive(state).getFile())
-            .setNumber(state.getVersionsCount())
-            .setRound(state.getRound().getNumber())
-            .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
+        Tasks.getIndex(state)
+            .appendVersion(
+                new VersionWriter(replica)
+                    .createVersion()
+                    .setRoster(Rosters.getActive(state).getFile())
+                    .setRound(state.getRound().getNumber())
+                    .setTask(TaskPosition.newBuilder().setId(state.getRound().getTask().getId())))
             .build();
     return derivations
         .getOrCompute(
