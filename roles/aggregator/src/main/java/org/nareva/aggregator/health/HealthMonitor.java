@@ -1,5 +1,6 @@
 package org.nareva.aggregator.health;
 
+import org.nareva.aggregator.state.Tier;
 import java.util.concurrent.ConcurrentHashMap;
 import org.nareva.protocol.v1.LinkReport;
 import org.nareva.client.LinkProbe;
@@ -55,6 +56,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   private static final Duration COMPARISON_INTERVAL = Duration.ofMillis(250);
   private static final Duration IDLE_DISK_INTERVAL = Duration.ofSeconds(5);
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration STARTUP_CHECK_TIME = Duration.ofSeconds(10);
   private static final Duration UNLOADING_TIME = Duration.ofSeconds(2);
 
   // In bytes a second, to all peers. Between these rates a link may be capped; above them a leader
@@ -371,7 +373,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
         Future<byte[]> call = calls.get(peerId);
         if (call != null && call.isDone()) {
           var step = policy.recordReport(peerId, readReport(call), own, checkTime.elapsed());
-          if (step.isPresent()) {
+          if (step.isPresent() && !mayBeStartingUp(step.get(), checkTime.elapsed())) {
             transferLeadership(peerId, step.get());
             return;
           }
@@ -391,6 +393,14 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
       }
       running = trials.startTrials(slowSteps);
     }
+  }
+
+  /** When a federation starts, all groups dial at once, and chance decides who is answered first. */
+  private boolean mayBeStartingUp(LeaderStep step, Duration checkTime) {
+    return step == LeaderStep.UPSTREAM
+        && replica.tier == Tier.REGIONAL
+        && replica.getRound().getNumber() == 0
+        && checkTime.compareTo(STARTUP_CHECK_TIME) < 0;
   }
 
   private static ByteBuffer createRequest(Request kind) {

@@ -86,7 +86,7 @@ public final class RegionalRole extends RegionalRounds implements TierRole {
     if (getSubscription().isConnected(CONNECTED_TIMEOUT)) {
       return true;
     }
-    if (!replica.group.isLeader()) {
+    if (!replica.group.isLeader() || replica.getRound().getNumber() == 0) {
       return national.reachesLeader(timeout);
     }
     // On a slow link, each call on the leader's own connections waits behind its summary.

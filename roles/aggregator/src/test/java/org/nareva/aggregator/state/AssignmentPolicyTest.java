@@ -1,5 +1,7 @@
 package org.nareva.aggregator.state;
 
+import org.nareva.aggregator.v1.Command;
+import java.util.function.Function;
 import org.nareva.protocol.v1.Spec;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -129,6 +131,24 @@ class AssignmentPolicyTest {
 
     assertThat(runSeconds(6, 0, 1, 2, 3)).containsKey("region-0");
     assertThat(runSeconds(1, 0, 1, 2, 3)).isEmpty();
+  }
+
+  @Test
+  void regionWhoseReportsWaitBehindItsSummaryMovesOnlyOnceItIsSilent() {
+    issueSpec();
+    Round.Builder round = national.getRound().toBuilder();
+    round.getChildrenBuilder(0).getOfferBuilder().setRound(1);
+    long endNanos = Duration.ofSeconds(20).toNanos();
+    groups.put("region-1", new AssignmentPolicy.Availability(0, endNanos, createReport("region-1")));
+    Function<Set<String>, List<String>> listMovedIds =
+        silentIds -> {
+          var regions = new Liveness(Map.of(), silentIds, Set.of());
+          var inputs = new NationalPolicy.Inputs(roster, null, /* reachesRegion= */ true, regions, 0, 0, new PolicyClock(endNanos));
+          return AssignmentPolicy.decideMoves(round.build(), inputs, groups).stream().map(Command::getChildId).toList();
+        };
+
+    assertThat(listMovedIds.apply(Set.of())).doesNotContain("region-0");
+    assertThat(listMovedIds.apply(Set.of("region-0"))).contains("region-0");
   }
 
   @Test
