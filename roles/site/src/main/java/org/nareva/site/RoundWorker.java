@@ -7,6 +7,7 @@ import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.nareva.client.RoundSubscription;
 import org.nareva.config.Member;
 import org.nareva.documents.SiteHeader;
@@ -56,6 +57,7 @@ final class RoundWorker implements Runnable {
   private boolean hasDeclined;
   private boolean isOpeningReported;
   private volatile boolean delivering;
+  private volatile @Nullable RoundView closedView;
 
   /** {@code firstRound} is the first round that this process saw. */
   RoundWorker(SiteTasks tasks, RoundTask task, long round, long firstRound) {
@@ -85,21 +87,33 @@ final class RoundWorker implements Runnable {
       while (isMoved) {
         long assignment = site.subscription().getView().getAssignment().getNumber();
         runAssignment();
-        isMoved =
-            !hasDeclined
-                && !SiteStateMachine.isClosed(
-                    round,
-                    site.subscription()
-                        .awaitView(
-                            view ->
-                                SiteStateMachine.isClosed(round, view)
-                                    || view.getAssignment().getNumber() != assignment));
+        if (hasDeclined) {
+          break;
+        }
+        var _ =
+            site.subscription()
+                .awaitView(
+                    view ->
+                        findClosedView(view).isPresent()
+                            || view.getAssignment().getNumber() != assignment);
+        isMoved = closedView == null;
         progress = isMoved ? site.createProgress(round) : progress;
       }
     } catch (InterruptedException _) {
       // The round has closed or the node is stopping. This thread ends in either case.
     }
     reportEnd();
+  }
+
+  /**
+   * Returns the first view that showed this worker or its supervisor the round as closed. A move
+   * can reopen the round after only one of them has seen that view.
+   */
+  Optional<RoundView> findClosedView(RoundView view) {
+    if (closedView == null && SiteStateMachine.isClosed(round, view)) {
+      closedView = view;
+    }
+    return Optional.ofNullable(closedView);
   }
 
   /**
