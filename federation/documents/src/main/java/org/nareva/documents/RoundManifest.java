@@ -65,7 +65,8 @@ public final class RoundManifest {
     List<Header> headers = new ArrayList<>();
     for (ManifestRegion region : message.getRegionsList()) {
       String regionId = region.getRegionId();
-      headers.addAll(SiteHeader.parseRegion(regionId, region.getHeadersList(), spec, roster, siteIds));
+      headers.addAll(
+          SiteHeader.parseRegion(regionId, region.getHeadersList(), spec, roster, siteIds));
       documents.addAll(region.getHeadersList());
       require(
           regionIds.add(regionId), Reason.DUPLICATE_SITE, "region %s is listed twice", regionId);

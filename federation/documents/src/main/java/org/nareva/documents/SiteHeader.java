@@ -153,7 +153,11 @@ public final class SiteHeader {
 
   /** Applies every check of {@link #verifyRegion} except the signatures. */
   static List<Header> parseRegion(
-      String regionId, List<Signed> documents, RoundSpec spec, Roster roster, Set<String> listedIds) {
+      String regionId,
+      List<Signed> documents,
+      RoundSpec spec,
+      Roster roster,
+      Set<String> listedIds) {
     List<Header> headers = parseDistinct(documents, spec, roster, listedIds);
     requireRegion(regionId, headers, roster);
     require(
@@ -188,7 +192,8 @@ public final class SiteHeader {
   }
 
   /** Adds each site to {@code listedIds}, and refuses one that is already there. */
-  private static List<Header> parseDistinct(List<Signed> documents, RoundSpec spec, Roster roster, Set<String> listedIds) {
+  private static List<Header> parseDistinct(
+      List<Signed> documents, RoundSpec spec, Roster roster, Set<String> listedIds) {
     List<Header> headers = new ArrayList<>();
     for (Signed document : documents) {
       Header header = parse(document);

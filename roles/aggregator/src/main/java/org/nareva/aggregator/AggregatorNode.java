@@ -1,6 +1,5 @@
 package org.nareva.aggregator;
 
-import org.nareva.aggregator.health.LinkService;
 import io.grpc.BindableService;
 import io.grpc.ServerInterceptor;
 import java.io.IOException;
@@ -15,6 +14,7 @@ import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.RosterUpdates;
 import org.nareva.aggregator.health.HealthMonitor;
 import org.nareva.aggregator.health.LeaderStep;
+import org.nareva.aggregator.health.LinkService;
 import org.nareva.aggregator.health.StatusHandlers;
 import org.nareva.aggregator.http.BatchedVersions;
 import org.nareva.aggregator.http.Dashboard;

@@ -186,7 +186,7 @@ public final class GroupClient implements Upstream {
     boolean copiesToFollowers = groupId.equals(Roster.NATIONAL_GROUP);
     try (var _ = transfers.watchTransfer()) {
       return operation.callLeader(
-        new Delivery(offer, payload, copiesToFollowers, operation::recordProgress)::sendTo);
+          new Delivery(offer, payload, copiesToFollowers, operation::recordProgress)::sendTo);
     }
   }
 
@@ -194,8 +194,8 @@ public final class GroupClient implements Upstream {
   public void download(BlobRef blob, long offset, Sink sink)
       throws IOException, InterruptedException {
     try (var _ = transfers.watchTransfer()) {
- downloadBlob(blob, offset, sink, Operation.NO_TIMEOUT, /* forRound= */ true);
- }
+      downloadBlob(blob, offset, sink, Operation.NO_TIMEOUT, /* forRound= */ true);
+    }
   }
 
   @Override
@@ -218,8 +218,8 @@ public final class GroupClient implements Upstream {
   public void downloadForRound(BlobRef blob, Sink sink, Duration stallTimeout)
       throws IOException, InterruptedException {
     try (var _ = transfers.watchTransfer()) {
- downloadBlob(blob, 0, sink, stallTimeout, /* forRound= */ true);
- }
+      downloadBlob(blob, 0, sink, stallTimeout, /* forRound= */ true);
+    }
   }
 
   private void downloadBlob(

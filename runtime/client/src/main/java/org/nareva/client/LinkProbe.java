@@ -64,7 +64,8 @@ public final class LinkProbe implements AutoCloseable {
     var _ = LinksGrpc.newBlockingStub(channel).withDeadlineAfter(TIMEOUT).reportLinks(report);
   }
 
-  private Duration exchangeBytes(int size, Duration timeout) throws IOException, InterruptedException {
+  private Duration exchangeBytes(int size, Duration timeout)
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     var stub = LinksGrpc.newFutureStub(channel).withDeadlineAfter(timeout);
     List<ListenableFuture<PaddingReply>> calls = new ArrayList<>();

@@ -148,7 +148,8 @@ class MembershipTest {
       List<String> ids = cluster.nodes.stream().map(node -> node.id).toList();
       cluster.getOthers(cluster.getOthers(leader).getFirst()).forEach(node -> node.listedIds = ids);
       added.start();
-      assertRemainsTrue(() -> leader.group.getVoters().ids().size() == 3, TestCluster.ELECTION_WINDOW);
+      assertRemainsTrue(
+          () -> leader.group.getVoters().ids().size() == 3, TestCluster.ELECTION_WINDOW);
 
       cluster.listReplicas(cluster.nodes);
       cluster.awaitVoters(cluster.nodes);

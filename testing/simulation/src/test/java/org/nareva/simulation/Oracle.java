@@ -182,7 +182,9 @@ final class Oracle {
     if (tier == Tier.NATIONAL) {
       checkSiteCount(listed.size(), MIN_SITE_COUNT, "a summary");
       String siteId = listed.getFirst().header().getSiteId();
-      var key = new RegionRound(federation.roster.findMember(siteId).orElseThrow().group(), offer.getRound());
+      var key =
+          new RegionRound(
+              federation.roster.findMember(siteId).orElseThrow().group(), offer.getRound());
       scheduler.checkRule(
           Rule.P3_ONE_SUMMARY,
           Set.copyOf(offer.getHeadersList()).equals(summaryLists.get(key)),

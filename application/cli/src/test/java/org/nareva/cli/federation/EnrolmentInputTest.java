@@ -1,6 +1,5 @@
 package org.nareva.cli.federation;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nareva.cli.CommandResult.runCommand;
@@ -14,6 +13,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Function;
@@ -282,7 +282,8 @@ class EnrolmentInputTest {
   void standbysAreSignedInOrderAndTheDoctorWarnsOfAnUnreachableOne() throws IOException {
     List<Path> requests = new ArrayList<>(consortium.requestRegion("east", 1, 1));
     requests.addAll(consortium.requestRegion("south", 1, 0));
-    Path file = consortium.signRoster("--add", requests, "--standbys", "east=north, south", "south=");
+    Path file =
+        consortium.signRoster("--add", requests, "--standbys", "east=north, south", "south=");
     consortium.installRoster(file, requests);
 
     Roster roster = RosterFiles.load(file, RootKey.parsePublicKey(consortium.rootPublicKey));

@@ -1,23 +1,23 @@
 package org.nareva.cli.federation;
 
-import org.nareva.aggregator.health.LeaderStep;
-import org.nareva.config.Role;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.aggregator.health.LeaderStep;
 import org.nareva.config.FederationFile;
 import org.nareva.config.Member;
 import org.nareva.config.Provisioner;
+import org.nareva.config.Role;
 import org.nareva.config.Schedule;
 import org.nareva.config.Settings;
 import org.nareva.privacy.Budget;

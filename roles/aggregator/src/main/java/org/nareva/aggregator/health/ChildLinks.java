@@ -17,7 +17,8 @@ final class ChildLinks {
 
   /** A slow result counts once the next one confirms it, or at once if the probe has timed out. */
   synchronized void recordAsLeader(Duration duration, long nowNanos) {
-    Duration previous = nowNanos - leaderReportNanos < VALIDITY_NANOS ? lastAsLeader : Duration.ZERO;
+    Duration previous =
+        nowNanos - leaderReportNanos < VALIDITY_NANOS ? lastAsLeader : Duration.ZERO;
     confirmedAsLeader =
         duration.compareTo(LinkProbe.TIMEOUT) >= 0
             ? LinkProbe.TIMEOUT

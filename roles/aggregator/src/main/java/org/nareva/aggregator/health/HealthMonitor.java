@@ -1,9 +1,5 @@
 package org.nareva.aggregator.health;
 
-import org.nareva.aggregator.state.Tier;
-import java.util.concurrent.ConcurrentHashMap;
-import org.nareva.protocol.v1.LinkReport;
-import org.nareva.client.LinkProbe;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
@@ -16,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -28,7 +25,10 @@ import org.nareva.aggregator.rounds.ChildMonitor;
 import org.nareva.aggregator.rounds.TierRole;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.StoragePolicy;
+import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.client.LinkProbe;
+import org.nareva.protocol.v1.LinkReport;
 import org.nareva.replication.Futures;
 import org.nareva.replication.HealthProbes;
 
@@ -46,7 +46,9 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   }
 
   private static final Set<LeaderStep> IDLE_STEPS =
-      Set.copyOf(EnumSet.complementOf(EnumSet.of(LeaderStep.COPY, LeaderStep.UPLINK, LeaderStep.CHILD_LINK)));
+      Set.copyOf(
+          EnumSet.complementOf(
+              EnumSet.of(LeaderStep.COPY, LeaderStep.UPLINK, LeaderStep.CHILD_LINK)));
   private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_ROUND_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final long MAX_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -154,7 +156,8 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
       }
     }
     long now = System.nanoTime();
-    return new HealthReport(Maps.filterValues(cooldownEndNanos, end -> now - end < 0).keySet(), durations);
+    return new HealthReport(
+        Maps.filterValues(cooldownEndNanos, end -> now - end < 0).keySet(), durations);
   }
 
   /** A follower passes a report on through the Raft port, since the leader's API link is slow. */
@@ -167,7 +170,8 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
     } else if (report.getFollowerMillis() > 0) {
       Duration duration = convertProbeMillis(report.getFollowerMillis());
       steps.childLinks.recordAsFollower(duration, System.nanoTime());
-      byte[] request = createRequest(Request.RECORD_CHILD_LINK).putLong(report.getLeaderMillis()).array();
+      byte[] request =
+          createRequest(Request.RECORD_CHILD_LINK).putLong(report.getLeaderMillis()).array();
       var _ = probes.askPeer(report.getLeaderId(), request, PEER_TIMEOUT);
     }
   }
@@ -379,10 +383,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
           }
         }
         if (call == null || call.isDone()) {
-          calls.put(
-              peerId,
-              probes.askPeer(
-                  peerId, createStepsRequest(slowSteps), PEER_TIMEOUT));
+          calls.put(peerId, probes.askPeer(peerId, createStepsRequest(slowSteps), PEER_TIMEOUT));
         }
       }
       if (policy.hasNoBetterPeer(calls.size())) {
@@ -395,7 +396,9 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
     }
   }
 
-  /** When a federation starts, all groups dial at once, and chance decides who is answered first. */
+  /**
+   * When a federation starts, all groups dial at once, and chance decides who is answered first.
+   */
   private boolean mayBeStartingUp(LeaderStep step, Duration checkTime) {
     return step == LeaderStep.UPSTREAM
         && replica.tier == Tier.REGIONAL
@@ -433,7 +436,8 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   /** A successor would have to resume the uploads, and add the accepted payloads again. */
   private boolean hasReservedUpload() {
     Round round = replica.getRound();
-    return Rounds.isInProgress(round) && round.getChildrenList().stream().anyMatch(child -> child.hasOffer());
+    return Rounds.isInProgress(round)
+        && round.getChildrenList().stream().anyMatch(child -> child.hasOffer());
   }
 
   private static HealthReport readReport(Future<byte[]> call) {
@@ -452,7 +456,8 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
     // the children's links and the steal time were.
     if (step != LeaderStep.CHILD_LINK && step != LeaderStep.COMPUTE) {
       StepTrials.Trial trial = trials.startTrial(step, Duration.ZERO);
-      if (!trial.awaitDone(LeaderSteps.TIMEOUT) || trial.getDuration().compareTo(step.threshold) > 0) {
+      if (!trial.awaitDone(LeaderSteps.TIMEOUT)
+          || trial.getDuration().compareTo(step.threshold) > 0) {
         cooldownEndNanos.remove(step);
       }
     }

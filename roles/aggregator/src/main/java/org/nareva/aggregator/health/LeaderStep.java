@@ -1,8 +1,8 @@
 package org.nareva.aggregator.health;
 
-import org.nareva.client.LinkProbe;
 import java.time.Duration;
 import org.nareva.aggregator.state.Tier;
+import org.nareva.client.LinkProbe;
 
 /** What a leader must be able to do, most important first. Any replica can try each step. */
 public enum LeaderStep {

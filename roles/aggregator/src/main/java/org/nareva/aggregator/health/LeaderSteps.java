@@ -1,14 +1,11 @@
 package org.nareva.aggregator.health;
 
-import org.nareva.aggregator.v1.GroupState;
-import java.util.function.ToIntFunction;
-import java.util.HashMap;
-import java.util.Map;
-import org.nareva.client.TransferMonitor;
-import org.nareva.client.LinkProbe;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.ToIntFunction;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rounds.ChildMonitor;
 import org.nareva.aggregator.rounds.TierRole;
@@ -16,7 +13,10 @@ import org.nareva.aggregator.serving.FileCache;
 import org.nareva.aggregator.state.PayloadSizes;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.client.LinkProbe;
+import org.nareva.client.TransferMonitor;
 import org.nareva.config.Member;
 import org.nareva.config.Roster;
 import org.nareva.protocol.v1.Phase;
@@ -81,7 +81,10 @@ final class LeaderSteps implements StepTrials.Performer {
     return role.findUpstreamTransfers().filter(TransferMonitor::hasOverdueTransfer).isPresent();
   }
 
-  /** The leader's own transfers take at least half of its link. {@link LeaderStep#UPSTREAM} covers a failure. */
+  /**
+   * The leader's own transfers take at least half of its link. {@link LeaderStep#UPSTREAM} covers a
+   * failure.
+   */
   private Duration measureUplink() throws InterruptedException {
     int flowCount = hasOverdueUpstreamTransfer() ? 2 : 1;
     try {
@@ -105,7 +108,9 @@ final class LeaderSteps implements StepTrials.Performer {
     try (var probe = new LinkProbe(replica.config, replica.config.getSelf())) {
       Duration local = probe.measureExchange(LinkProbe.SIZE, goal);
       // A timeout may only mean that the machine cannot reach its own public address.
-      return local.compareTo(goal) <= 0 || local.equals(LinkProbe.TIMEOUT) ? reported : Duration.ZERO;
+      return local.compareTo(goal) <= 0 || local.equals(LinkProbe.TIMEOUT)
+          ? reported
+          : Duration.ZERO;
     } catch (IOException _) {
       return reported;
     }
@@ -119,20 +124,30 @@ final class LeaderSteps implements StepTrials.Performer {
         replica.tier == Tier.NATIONAL
             ? 0
             : computePayloadSpace(
-                replica.getState(), replica.getRegionId(), id -> roster.getSites(id).size(), dimension, probes.measureUploadFiles());
+                replica.getState(),
+                replica.getRegionId(),
+                id -> roster.getSites(id).size(),
+                dimension,
+                probes.measureUploadFiles());
     return probes.writeToDisk(computeRequiredSize(dimension) + payloadSpace);
   }
 
   /** Returns the free bytes that the payloads of its own and of each adopted region still need. */
   static long computePayloadSpace(
-      GroupState state, String ownRegionId, ToIntFunction<String> getSiteCount, int dimension, long uploadFileSize) {
+      GroupState state,
+      String ownRegionId,
+      ToIntFunction<String> getSiteCount,
+      int dimension,
+      long uploadFileSize) {
     Map<String, Round> rounds = new HashMap<>(Map.of(ownRegionId, state.getRound()));
-    state.getAdoptedRegionsMap().forEach(
-        (id, region) -> {
-          if (!region.getRound().getIsReplaced()) {
-            rounds.put(id, region.getRound());
-          }
-        });
+    state
+        .getAdoptedRegionsMap()
+        .forEach(
+            (id, region) -> {
+              if (!region.getRound().getIsReplaced()) {
+                rounds.put(id, region.getRound());
+              }
+            });
     long requiredSize = 0;
     long endedSize = 0;
     for (var region : rounds.entrySet()) {

@@ -1,11 +1,11 @@
 package org.nareva.aggregator.health;
 
-import java.util.concurrent.TimeUnit;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,10 +48,12 @@ final class StealTime {
       return lastResult;
     }
     // The fields are user, nice, system, idle, iowait, irq, softirq and steal.
-    var now = new Counters(nowNanos, ticks[0] + ticks[1] + ticks[2] + ticks[5] + ticks[6], ticks[7]);
+    var now =
+        new Counters(nowNanos, ticks[0] + ticks[1] + ticks[2] + ticks[5] + ticks[6], ticks[7]);
     if (windowStart == null) {
       windowStart = now;
-    } else if (now.countTicksSince(windowStart) >= WINDOW_TICKS && nowNanos - windowStart.nanos() >= WINDOW_NANOS) {
+    } else if (now.countTicksSince(windowStart) >= WINDOW_TICKS
+        && nowNanos - windowStart.nanos() >= WINDOW_NANOS) {
       lastResult =
           Duration.ofSeconds(now.stolenTicks() - windowStart.stolenTicks())
               .dividedBy(Math.max(1, now.busyTicks() - windowStart.busyTicks()));

@@ -1,12 +1,10 @@
 package org.nareva.aggregator.health;
 
-import java.util.stream.Stream;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,6 +12,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.nareva.replication.HealthProbes;
 
 /** Tries and times this replica's steps, one trial of each at a time. Thread-safe. */
@@ -125,11 +124,14 @@ final class StepTrials implements AutoCloseable {
   }
 
   /**
-   * Returns a trial of every step: a current one of {@code repeatedSteps}, and else a recent one. The links are tried only on demand.
+   * Returns a trial of every step: a current one of {@code repeatedSteps}, and else a recent one.
+   * The links are tried only on demand.
    */
   Map<LeaderStep, Trial> startTrials(Set<LeaderStep> repeatedSteps) {
     return Maps.toMap(
-        Stream.of(LeaderStep.values()).filter(step -> !step.isLink() || repeatedSteps.contains(step)).toList(),
+        Stream.of(LeaderStep.values())
+            .filter(step -> !step.isLink() || repeatedSteps.contains(step))
+            .toList(),
         step ->
             startTrial(
                 step, repeatedSteps.contains(step) || step.isTimed() ? Duration.ZERO : MAX_AGE));

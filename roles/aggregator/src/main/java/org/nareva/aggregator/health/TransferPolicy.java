@@ -1,11 +1,11 @@
 package org.nareva.aggregator.health;
 
-import java.util.EnumSet;
-import java.util.Set;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The leader health rule, for one check in which a step of the leader fails or is slow: leadership
@@ -42,15 +42,14 @@ final class TransferPolicy {
     int streak = better.isPresent() ? Math.max(previous, 0) + 1 : Math.min(previous, 0) - 1;
     streaks.put(peerId, streak);
     return better.filter(
-        step ->
-            streak >= REQUIRED_WIN_COUNT
-                && elapsed.compareTo(getMinCheckTime(step))
-                    >= 0);
+        step -> streak >= REQUIRED_WIN_COUNT && elapsed.compareTo(getMinCheckTime(step)) >= 0);
   }
 
   /** The children have timed their links for seconds before the check begins. */
   private static Duration getMinCheckTime(LeaderStep step) {
-    return step == LeaderStep.DISK || step == LeaderStep.CHILD_LINK ? MIN_DISK_TIME : MIN_NETWORK_TIME;
+    return step == LeaderStep.DISK || step == LeaderStep.CHILD_LINK
+        ? MIN_DISK_TIME
+        : MIN_NETWORK_TIME;
   }
 
   boolean hasNoBetterPeer(int peerCount) {
@@ -59,8 +58,7 @@ final class TransferPolicy {
   }
 
   /** The first step in which the two differ decides, so leadership cannot oscillate. */
-  private Optional<LeaderStep> findBetterStep(
-      HealthReport peer, Map<LeaderStep, Duration> own) {
+  private Optional<LeaderStep> findBetterStep(HealthReport peer, Map<LeaderStep, Duration> own) {
     if (peer.getDuration(LeaderStep.DISK).equals(LeaderStep.FAILED)) {
       return Optional.empty();
     }

@@ -1,15 +1,11 @@
 package org.nareva.aggregator.rounds;
 
-import org.nareva.replication.Futures;
-import org.nareva.config.Roster;
-import org.nareva.client.GroupClient;
-import org.nareva.client.TransferMonitor;
-import java.util.Optional;
 import com.google.common.collect.Sets;
 import io.grpc.BindableService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import org.nareva.aggregator.copies.CopyService;
@@ -24,7 +20,11 @@ import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.transfers.RunningSum;
 import org.nareva.aggregator.versions.RegionalVersions;
 import org.nareva.aggregator.watermarks.RegisterCall;
+import org.nareva.client.GroupClient;
+import org.nareva.client.TransferMonitor;
+import org.nareva.config.Roster;
 import org.nareva.protocol.v1.WatermarkRegistersGrpc;
+import org.nareva.replication.Futures;
 
 /** A regional group: the rounds of its own region, and its copies of the saved versions. */
 public final class RegionalRole extends RegionalRounds implements TierRole {
@@ -91,7 +91,8 @@ public final class RegionalRole extends RegionalRounds implements TierRole {
     }
     // On a slow link, each call on the leader's own connections waits behind its summary.
     try (var unloaded = new GroupClient(replica.config, Roster.NATIONAL_GROUP, List.of())) {
-      return Futures.awaitSuccesses(List.of(national, unloaded), 1, client -> client.reachesLeader(timeout));
+      return Futures.awaitSuccesses(
+          List.of(national, unloaded), 1, client -> client.reachesLeader(timeout));
     }
   }
 

@@ -1,14 +1,14 @@
 package org.nareva.aggregator.rounds;
 
-import org.nareva.client.TransferMonitor;
-import java.util.Optional;
 import io.grpc.BindableService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.nareva.aggregator.http.VersionSource;
 import org.nareva.aggregator.serving.FileSource;
+import org.nareva.client.TransferMonitor;
 import org.nareva.protocol.v1.ReplicaStatus;
 
 /**

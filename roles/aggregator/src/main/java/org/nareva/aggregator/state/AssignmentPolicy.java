@@ -128,7 +128,10 @@ public final class AssignmentPolicy {
         .findFirst();
   }
 
-  /** On a slow link, the reports wait behind the summary, whose bytes keep the region from being silent. */
+  /**
+   * On a slow link, the reports wait behind the summary, whose bytes keep the region from being
+   * silent.
+   */
   private boolean isUploadingSummary(Child region) {
     return Rounds.isInProgress(round)
         && region.hasOffer()
@@ -158,7 +161,10 @@ public final class AssignmentPolicy {
     long payloadSize =
         StoragePolicy.isBeforeSpec(round) ? 0 : PayloadSizes.estimateRelease(round, dimension);
     return Duration.ofMillis(
-        Math.clamp(payloadSize / UPLOAD_BYTES_PER_MILLI, MOVE_TIMEOUT.toMillis(), MAX_MOVE_TIMEOUT.toMillis()));
+        Math.clamp(
+            payloadSize / UPLOAD_BYTES_PER_MILLI,
+            MOVE_TIMEOUT.toMillis(),
+            MAX_MOVE_TIMEOUT.toMillis()));
   }
 
   /** In a round, a return repeats the uploads, so it happens only if the standby lacks 8 sites. */

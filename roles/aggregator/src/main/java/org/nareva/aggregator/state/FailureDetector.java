@@ -398,14 +398,16 @@ public final class FailureDetector {
         round.getAssignment().getRequiredSiteIdsCount() > 0
             ? HeartbeatPacing.computeRoundInterval(siteCount, Long.MAX_VALUE)
             : Schedule.IDLE_HEARTBEAT_INTERVAL;
-    return Math.clamp(interval.minus(SEARCH_OVERLAP).toNanos(), 0, Schedule.IDLE_HEARTBEAT_INTERVAL.toNanos());
+    return Math.clamp(
+        interval.minus(SEARCH_OVERLAP).toNanos(), 0, Schedule.IDLE_HEARTBEAT_INTERVAL.toNanos());
   }
 
   /** A site of a region that has just moved here has yet to find this group. */
   private static void startAssignment(ChildState site, long nowNanos, long searchNanos) {
     if (!site.isSubscribed) {
       site.outageEndNanos = OptionalLong.of(nowNanos);
-      site.restartSilence(nowNanos + Math.max(searchNanos, site.wasHeard ? site.silentSinceNanos - nowNanos : 0));
+      site.restartSilence(
+          nowNanos + Math.max(searchNanos, site.wasHeard ? site.silentSinceNanos - nowNanos : 0));
     }
   }
 

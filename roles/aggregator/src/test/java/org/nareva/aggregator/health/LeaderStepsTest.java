@@ -1,14 +1,13 @@
 package org.nareva.aggregator.health;
 
-import java.util.function.ToIntFunction;
-import org.nareva.aggregator.v1.GroupState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.aggregator.serving.FileCache;
-import org.nareva.aggregator.v1.Round;
+import org.nareva.aggregator.v1.GroupState;
 import org.nareva.config.Settings;
 import org.nareva.privacy.Calibration;
 
@@ -33,7 +32,8 @@ class LeaderStepsTest {
     long payloadSize = (long) dimension * calibration.uploadBits() / Byte.SIZE;
 
     long requiredSize =
-        LeaderSteps.computePayloadSpace(GroupState.getDefaultInstance(), "own", _ -> siteCount, dimension, 0);
+        LeaderSteps.computePayloadSpace(
+            GroupState.getDefaultInstance(), "own", _ -> siteCount, dimension, 0);
 
     assertThat(requiredSize).isGreaterThan(siteCount * payloadSize);
   }
@@ -41,24 +41,30 @@ class LeaderStepsTest {
   @Test
   void spareFilesCountAsAllocatedSpace() {
     long requiredSize =
-        LeaderSteps.computePayloadSpace(GroupState.getDefaultInstance(), "own", _ -> 40, 1_000_000, 0);
+        LeaderSteps.computePayloadSpace(
+            GroupState.getDefaultInstance(), "own", _ -> 40, 1_000_000, 0);
 
     assertThat(
-            LeaderSteps.computePayloadSpace(GroupState.getDefaultInstance(), "own", _ -> 40, 1_000_000, requiredSize))
+            LeaderSteps.computePayloadSpace(
+                GroupState.getDefaultInstance(), "own", _ -> 40, 1_000_000, requiredSize))
         .isZero();
   }
 
   @Test
   void adoptedRegionNeedsSpaceUntilItMovesAway() {
     GroupState.Builder adopted = GroupState.newBuilder();
-    GroupState.Builder state = GroupState.newBuilder().putAdoptedRegions("adopted", adopted.build());
+    GroupState.Builder state =
+        GroupState.newBuilder().putAdoptedRegions("adopted", adopted.build());
     ToIntFunction<String> getSiteCount = id -> id.equals("own") ? 10 : 30;
-    long whileAdopted = LeaderSteps.computePayloadSpace(state.build(), "own", getSiteCount, 1000, 0);
+    long whileAdopted =
+        LeaderSteps.computePayloadSpace(state.build(), "own", getSiteCount, 1000, 0);
 
     adopted.getRoundBuilder().setIsReplaced(true);
     state.putAdoptedRegions("adopted", adopted.build());
 
-    assertThat(whileAdopted).isPositive()
-        .isEqualTo(4 * LeaderSteps.computePayloadSpace(state.build(), "own", getSiteCount, 1000, 0));
+    assertThat(whileAdopted)
+        .isPositive()
+        .isEqualTo(
+            4 * LeaderSteps.computePayloadSpace(state.build(), "own", getSiteCount, 1000, 0));
   }
 }

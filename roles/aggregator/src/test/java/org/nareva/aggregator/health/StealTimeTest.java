@@ -1,7 +1,6 @@
 package org.nareva.aggregator.health;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -9,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class StealTimeTest {
@@ -17,10 +17,14 @@ class StealTimeTest {
     var steal = new StealTime();
 
     assertThat(steal.recordSample("cpu  100 0 100 500 0 0 0 9000 0 0", 0)).isZero();
-    assertThat(steal.recordSample("cpu  110 0 100 9000 0 0 0 9100 0 0", SECONDS.toNanos(30))).isZero();
-    assertThat(steal.recordSample("cpu  150 0 140 9500 70 0 10 9150 0 0", SECONDS.toNanos(60))).hasMillis(1500);
-    assertThat(steal.recordSample("cpu  250 0 140 9500 70 0 10 9150 0 0", SECONDS.toNanos(90))).hasMillis(1500);
-    assertThat(steal.recordSample("cpu  350 0 140 9500 70 0 10 9160 0 0", SECONDS.toNanos(120))).hasMillis(50);
+    assertThat(steal.recordSample("cpu  110 0 100 9000 0 0 0 9100 0 0", SECONDS.toNanos(30)))
+        .isZero();
+    assertThat(steal.recordSample("cpu  150 0 140 9500 70 0 10 9150 0 0", SECONDS.toNanos(60)))
+        .hasMillis(1500);
+    assertThat(steal.recordSample("cpu  250 0 140 9500 70 0 10 9150 0 0", SECONDS.toNanos(90)))
+        .hasMillis(1500);
+    assertThat(steal.recordSample("cpu  350 0 140 9500 70 0 10 9160 0 0", SECONDS.toNanos(120)))
+        .hasMillis(50);
   }
 
   @Test
@@ -28,7 +32,8 @@ class StealTimeTest {
     var steal = new StealTime();
     assertThat(steal.recordSample("cpu  0 0 0 0 0 0 0 0 0 0", 0)).isZero();
     assertThat(steal.recordSample("cpu  200 0 0 0 0 0 0 200 0 0", SECONDS.toNanos(1))).isZero();
-    assertThat(steal.recordSample("cpu  1000 0 0 0 0 0 0 200 0 0", SECONDS.toNanos(20))).hasMillis(200);
+    assertThat(steal.recordSample("cpu  1000 0 0 0 0 0 0 200 0 0", SECONDS.toNanos(20)))
+        .hasMillis(200);
   }
 
   @Test

@@ -1,12 +1,7 @@
 package org.nareva.aggregator.health;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.nareva.client.LinkProbe;
-import java.util.Set;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.aggregator.health.LeaderStep.CHILDREN;
 import static org.nareva.aggregator.health.LeaderStep.COPY;
 import static org.nareva.aggregator.health.LeaderStep.DISK;
@@ -18,11 +13,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.nareva.client.LinkProbe;
 
 class TransferPolicyTest {
   private static final Duration ELAPSED = Duration.ofSeconds(10);
@@ -34,7 +31,8 @@ class TransferPolicyTest {
     var all =
         Maps.toMap(
             List.of(LeaderStep.values()), step -> durations.getOrDefault(step, Duration.ZERO));
-    return HealthReport.decode(new HealthReport(isRecentLeader ? Set.of(LeaderStep.values()) : Set.of(), all).encode());
+    return HealthReport.decode(
+        new HealthReport(isRecentLeader ? Set.of(LeaderStep.values()) : Set.of(), all).encode());
   }
 
   private static Optional<LeaderStep> decideTransfer(
@@ -91,8 +89,10 @@ class TransferPolicyTest {
     var formerLeader = new HealthReport(Set.of(DISK), HEALTHY.durations());
     var policy = new TransferPolicy();
     for (int count = 0; count < 9; count++) {
-      assertThat(policy.recordReport("former", formerLeader, Map.of(DISK, ofMillis(900)), ELAPSED)).isEmpty();
-      assertThat(policy.recordReport("third", HEALTHY, Map.of(DISK, ofMillis(900)), ELAPSED)).isEmpty();
+      assertThat(policy.recordReport("former", formerLeader, Map.of(DISK, ofMillis(900)), ELAPSED))
+          .isEmpty();
+      assertThat(policy.recordReport("third", HEALTHY, Map.of(DISK, ofMillis(900)), ELAPSED))
+          .isEmpty();
     }
     assertThat(decideTransfer(Map.of(COPY, ofMillis(900)), formerLeader)).hasValue(COPY);
   }

@@ -1,8 +1,5 @@
 package org.nareva.aggregator.state;
 
-import org.nareva.aggregator.v1.Command;
-import java.util.function.Function;
-import org.nareva.protocol.v1.Spec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -13,11 +10,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
@@ -27,6 +26,7 @@ import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RegionProgress;
+import org.nareva.protocol.v1.Spec;
 
 /** Four regions, each of whose groups reports once a second while it is up. */
 class AssignmentPolicyTest {
@@ -56,7 +56,12 @@ class AssignmentPolicyTest {
     assertThat(AssignmentPolicy.computeMoveTimeout(group.getRound(), 110_000_000)).hasSeconds(6);
 
     Spec spec = Spec.newBuilder().setModulus(2049).build();
-    Round round = Round.newBuilder().setNumber(1).setPhase(Phase.PHASE_COLLECTING).setSpec(spec.toByteString()).build();
+    Round round =
+        Round.newBuilder()
+            .setNumber(1)
+            .setPhase(Phase.PHASE_COLLECTING)
+            .setSpec(spec.toByteString())
+            .build();
     assertThat(AssignmentPolicy.computeMoveTimeout(round, 1_000_000)).hasSeconds(6);
     assertThat(AssignmentPolicy.computeMoveTimeout(round, 110_000_000).toSeconds()).isEqualTo(20);
     assertThat(AssignmentPolicy.computeMoveTimeout(round, 1_000_000_000)).hasSeconds(30);
@@ -139,12 +144,23 @@ class AssignmentPolicyTest {
     Round.Builder round = national.getRound().toBuilder();
     round.getChildrenBuilder(0).getOfferBuilder().setRound(1);
     long endNanos = Duration.ofSeconds(20).toNanos();
-    groups.put("region-1", new AssignmentPolicy.Availability(0, endNanos, createReport("region-1")));
+    groups.put(
+        "region-1", new AssignmentPolicy.Availability(0, endNanos, createReport("region-1")));
     Function<Set<String>, List<String>> listMovedIds =
         silentIds -> {
           var regions = new Liveness(Map.of(), silentIds, Set.of());
-          var inputs = new NationalPolicy.Inputs(roster, null, /* reachesRegion= */ true, regions, 0, 0, new PolicyClock(endNanos));
-          return AssignmentPolicy.decideMoves(round.build(), inputs, groups).stream().map(Command::getChildId).toList();
+          var inputs =
+              new NationalPolicy.Inputs(
+                  roster,
+                  null,
+                  /* reachesRegion= */ true,
+                  regions,
+                  0,
+                  0,
+                  new PolicyClock(endNanos));
+          return AssignmentPolicy.decideMoves(round.build(), inputs, groups).stream()
+              .map(Command::getChildId)
+              .toList();
         };
 
     assertThat(listMovedIds.apply(Set.of())).doesNotContain("region-0");

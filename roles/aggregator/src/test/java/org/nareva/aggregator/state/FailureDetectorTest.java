@@ -1,7 +1,5 @@
 package org.nareva.aggregator.state;
 
-import org.nareva.protocol.v1.Phase;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
@@ -10,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +23,7 @@ import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.RoundDirective;
 import org.nareva.protocol.v1.SealRule;
 import org.nareva.protocol.v1.Spec;
@@ -87,14 +87,21 @@ class FailureDetectorTest {
 
   @ParameterizedTest
   @CsvSource({"40, true, 3250", "100, true, 6250", "160, true, 7250", "40, false, 5250"})
-  void standbyAwaitsAnUnheardSiteForOneHeartbeatIntervalOfItsRegion(int siteCount, boolean hasReceipt, int expectedMillis) {
+  void standbyAwaitsAnUnheardSiteForOneHeartbeatIntervalOfItsRegion(
+      int siteCount, boolean hasReceipt, int expectedMillis) {
     Round.Builder round = Round.newBuilder().setNumber(2).setPhase(Phase.PHASE_COLLECTING);
-    round.getAssignmentBuilder().setNumber(1).addAllRequiredSiteIds(hasReceipt ? List.of("site-1") : List.of());
+    round
+        .getAssignmentBuilder()
+        .setNumber(1)
+        .addAllRequiredSiteIds(hasReceipt ? List.of("site-1") : List.of());
     List<String> ids = IntStream.range(0, siteCount).mapToObj(index -> "site-" + index).toList();
     var detector = new FailureDetector(Tier.REGIONAL, schedule, 0);
 
     int millis = 0;
-    while (!detector.classifyChildren(ids, round.build(), schedule, new PolicyClock(millis * 1_000_000L)).silentIds().contains("site-0")) {
+    while (!detector
+        .classifyChildren(ids, round.build(), schedule, new PolicyClock(millis * 1_000_000L))
+        .silentIds()
+        .contains("site-0")) {
       millis += 250;
       var _ = detector.recordActivity("site-1", millis * 1_000_000L);
     }

@@ -40,7 +40,8 @@ final class LocalNetwork implements Network {
       boolean isDialer = dialerId.equals(fault.nodeId());
       boolean isListed =
           dialerId.equals(ALL_SITES)
-              ? fault.action() == Fault.Action.SLOW_LINK && fault.peerIds().stream().anyMatch(siteIds::contains)
+              ? fault.action() == Fault.Action.SLOW_LINK
+                  && fault.peerIds().stream().anyMatch(siteIds::contains)
               : fault.peerIds().contains(isDialer ? targetId : dialerId);
       return fault.action().affectsLinks()
           && (isDialer || targetId.equals(fault.nodeId()))
@@ -109,7 +110,10 @@ final class LocalNetwork implements Network {
     for (Hop hop : hops) {
       boolean cut = false;
       double rate = hop.rate();
-      for (NodeFault fault : faults.stream().filter(each -> hop.isAffectedBy(each, slowdownsBySite.keySet())).toList()) {
+      for (NodeFault fault :
+          faults.stream()
+              .filter(each -> hop.isAffectedBy(each, slowdownsBySite.keySet()))
+              .toList()) {
         if (fault.action() == Fault.Action.SLOW_LINK) {
           rate = rate == 0 ? fault.amount() : Math.min(rate, fault.amount());
         } else {

@@ -99,7 +99,10 @@ final class FaultParser {
   }
 
   private static String parsePort(Field field) {
-    return field.find("port").map(port -> port.asEnum(Port.class).name().toLowerCase(Locale.ROOT)).orElse("");
+    return field
+        .find("port")
+        .map(port -> port.asEnum(Port.class).name().toLowerCase(Locale.ROOT))
+        .orElse("");
   }
 
   private static Field requireOptions(Field field, String... names) {
