@@ -42,7 +42,11 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
     TRY_STEPS,
     TRY_DISK,
     /** From a follower: a child's duration for the leader's link. */
-    RECORD_CHILD_LINK
+    RECORD_CHILD_LINK;
+
+    byte getCode() {
+      return (byte) List.of(values()).indexOf(this);
+    }
   }
 
   private static final Set<LeaderStep> IDLE_STEPS =
@@ -171,7 +175,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
       Duration duration = convertProbeMillis(report.getFollowerMillis());
       steps.childLinks.recordAsFollower(duration, System.nanoTime());
       byte[] request =
-          createRequest(Request.RECORD_CHILD_LINK).putLong(report.getLeaderMillis()).array();
+          ByteBuffer.allocate(1 + Long.BYTES).put(Request.RECORD_CHILD_LINK.getCode()).putLong(report.getLeaderMillis()).array();
       var _ = probes.askPeer(report.getLeaderId(), request, PEER_TIMEOUT);
     }
   }
@@ -277,7 +281,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
    * Returns, for each peer that answers, whether its disk works. A working majority ends the wait.
    */
   private List<Boolean> checkPeerDisks(boolean isOwnDiskWorking) throws InterruptedException {
-    byte[] request = createRequest(Request.TRY_DISK).array();
+    byte[] request = {Request.TRY_DISK.getCode()};
     List<Boolean> results = new CopyOnWriteArrayList<>();
     var _ =
         Futures.awaitSuccesses(
@@ -406,13 +410,9 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
         && checkTime.compareTo(STARTUP_CHECK_TIME) < 0;
   }
 
-  private static ByteBuffer createRequest(Request kind) {
-    ByteBuffer request = ByteBuffer.allocate(1 + Long.BYTES + LeaderStep.values().length);
-    return request.put((byte) List.of(Request.values()).indexOf(kind));
-  }
-
   private byte[] createStepsRequest(Set<LeaderStep> slowSteps) {
-    ByteBuffer request = createRequest(Request.TRY_STEPS).put((byte) (steps.isRecovering ? 1 : 0));
+    ByteBuffer request = ByteBuffer.allocate(2 + LeaderStep.values().length);
+    request.put(Request.TRY_STEPS.getCode()).put((byte) (steps.isRecovering ? 1 : 0));
     for (LeaderStep step : LeaderStep.values()) {
       request.put((byte) (slowSteps.contains(step) ? 1 : 0));
     }
