@@ -175,7 +175,10 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
       Duration duration = convertProbeMillis(report.getFollowerMillis());
       steps.childLinks.recordAsFollower(duration, System.nanoTime());
       byte[] request =
-          ByteBuffer.allocate(1 + Long.BYTES).put(Request.RECORD_CHILD_LINK.getCode()).putLong(report.getLeaderMillis()).array();
+          ByteBuffer.allocate(1 + Long.BYTES)
+              .put(Request.RECORD_CHILD_LINK.getCode())
+              .putLong(report.getLeaderMillis())
+              .array();
       var _ = probes.askPeer(report.getLeaderId(), request, PEER_TIMEOUT);
     }
   }
