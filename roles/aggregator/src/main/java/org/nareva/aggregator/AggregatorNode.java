@@ -14,6 +14,7 @@ import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.RosterUpdates;
 import org.nareva.aggregator.health.HealthMonitor;
 import org.nareva.aggregator.health.LeaderStep;
+import org.nareva.aggregator.health.LinkService;
 import org.nareva.aggregator.health.StatusHandlers;
 import org.nareva.aggregator.http.BatchedVersions;
 import org.nareva.aggregator.http.Dashboard;
@@ -141,6 +142,7 @@ public final class AggregatorNode implements AutoCloseable {
     List<BindableService> services = new ArrayList<>(role.getServices());
     services.addFirst(binder);
     services.add(rosters.createService());
+    services.add(new LinkService(replica, authorizer, health));
     closers.push(RpcServer.start(replica.config, services, interceptors)::close);
     status = statusHandlers::createStatus;
     stepChecker = health::checkStep;

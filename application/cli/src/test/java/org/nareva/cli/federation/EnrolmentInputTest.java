@@ -13,6 +13,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Function;
@@ -275,6 +276,23 @@ class EnrolmentInputTest {
             .orElseThrow();
     assertThat(moved.group()).isEqualTo("west");
     assertThat(moved.signingKey()).isEqualTo(EnrolmentRequest.read(request).member().signingKey());
+  }
+
+  @Test
+  void standbysAreSignedInOrderAndTheDoctorWarnsOfAnUnreachableOne() throws IOException {
+    List<Path> requests = new ArrayList<>(consortium.requestRegion("east", 1, 1));
+    requests.addAll(consortium.requestRegion("south", 1, 0));
+    Path file =
+        consortium.signRoster("--add", requests, "--standbys", "east=north, south", "south=");
+    consortium.installRoster(file, requests);
+
+    Roster roster = RosterFiles.load(file, RootKey.parsePublicKey(consortium.rootPublicKey));
+    assertThat(roster.getHostIds("east")).containsExactly("east", "north", "south");
+    assertThat(roster.getHostIds("south")).containsExactly("south");
+    assertThat(runCommand("doctor", consortium.getNode("east-site-0")).out())
+        .containsPattern("FAIL  east-replica-0 .*no connection")
+        .containsPattern("WARN  south-replica-0 .*needed only while a standby serves a region");
+    assertSignRefused("nowhere", "--standbys", "north=nowhere");
   }
 
   @Test

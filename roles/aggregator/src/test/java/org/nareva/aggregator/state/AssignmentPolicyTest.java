@@ -10,11 +10,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
@@ -24,6 +26,7 @@ import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RegionProgress;
+import org.nareva.protocol.v1.Spec;
 
 /** Four regions, each of whose groups reports once a second while it is up. */
 class AssignmentPolicyTest {
@@ -45,6 +48,23 @@ class AssignmentPolicyTest {
     national.apply(
         Commands.createNationalOpen(1, roster, BlobRef.getDefaultInstance(), List.of())
             .toBuilder());
+  }
+
+  @Test
+  void moveOfLargeUploadsWaitsLonger() {
+    var group = new TestGroup(Tier.NATIONAL);
+    assertThat(AssignmentPolicy.computeMoveTimeout(group.getRound(), 110_000_000)).hasSeconds(6);
+
+    Spec spec = Spec.newBuilder().setModulus(2049).build();
+    Round round =
+        Round.newBuilder()
+            .setNumber(1)
+            .setPhase(Phase.PHASE_COLLECTING)
+            .setSpec(spec.toByteString())
+            .build();
+    assertThat(AssignmentPolicy.computeMoveTimeout(round, 1_000_000)).hasSeconds(6);
+    assertThat(AssignmentPolicy.computeMoveTimeout(round, 110_000_000).toSeconds()).isEqualTo(20);
+    assertThat(AssignmentPolicy.computeMoveTimeout(round, 1_000_000_000)).hasSeconds(30);
   }
 
   @Test
@@ -116,6 +136,35 @@ class AssignmentPolicyTest {
 
     assertThat(runSeconds(6, 0, 1, 2, 3)).containsKey("region-0");
     assertThat(runSeconds(1, 0, 1, 2, 3)).isEmpty();
+  }
+
+  @Test
+  void regionWhoseReportsWaitBehindItsSummaryMovesOnlyOnceItIsSilent() {
+    issueSpec();
+    Round.Builder round = national.getRound().toBuilder();
+    round.getChildrenBuilder(0).getOfferBuilder().setRound(1);
+    long endNanos = Duration.ofSeconds(20).toNanos();
+    groups.put(
+        "region-1", new AssignmentPolicy.Availability(0, endNanos, createReport("region-1")));
+    Function<Set<String>, List<String>> listMovedIds =
+        silentIds -> {
+          var regions = new Liveness(Map.of(), silentIds, Set.of());
+          var inputs =
+              new NationalPolicy.Inputs(
+                  roster,
+                  null,
+                  /* reachesRegion= */ true,
+                  regions,
+                  0,
+                  0,
+                  new PolicyClock(endNanos));
+          return AssignmentPolicy.decideMoves(round.build(), inputs, groups).stream()
+              .map(Command::getChildId)
+              .toList();
+        };
+
+    assertThat(listMovedIds.apply(Set.of())).doesNotContain("region-0");
+    assertThat(listMovedIds.apply(Set.of("region-0"))).contains("region-0");
   }
 
   @Test
