@@ -4,9 +4,11 @@ import io.grpc.BindableService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.nareva.aggregator.http.VersionSource;
 import org.nareva.aggregator.serving.FileSource;
+import org.nareva.client.TransferMonitor;
 import org.nareva.protocol.v1.ReplicaStatus;
 
 /**
@@ -20,6 +22,11 @@ public interface TierRole extends RoundRole, AutoCloseable {
 
   /** Returns whether the national leader, or else 5 key holders, answer. Runs on followers too. */
   boolean reachesUpstream(Duration timeout) throws InterruptedException;
+
+  /** Returns the monitor of the transfers to the tier above, if there is one. */
+  default Optional<TransferMonitor> findUpstreamTransfers() {
+    return Optional.empty();
+  }
 
   /** Returns whether a region answers that could store a version. */
   default boolean reachesRegion(Duration timeout) throws InterruptedException {
