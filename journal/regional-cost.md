@@ -227,6 +227,26 @@ These are single runs, and only the first had the 60 s period. [docs/performance
 | A follower's appends predict its bulk calls | Under saturation, leaders had changed their copy target 53 to 261 times in 72 regional rounds, since an untried follower counted as instant |
 | No C2 for the JDK's class loading, jars and locales at the national tier | Not measured; they were about a fifth of C2's time there |
 
+### Result on an idle machine
+
+0.4.3 (`50c8c4a3`) and `7b66b207` ran those 2 rounds alternately on an idle 32-vCPU AMD EPYC virtual machine, with the 60 s period and no profiler. Every round included all 1,253 eligible sites, and every history passed.
+
+| Figure, for each run | Required | 0.4.3 | `7b66b207` |
+| --- | --- | --- | --- |
+| Round 1, s | | 70.3, 60.3, 63.5 | 30.9, 32.7, 31.1 |
+| Round 2, s | Worst round: a third | 57.1, 65.5, 72.5 | **43.1, 40.3, 48.1** |
+| All nodes, CPU s | Half | 2,760, 2,738, 2,817 | **1,592, 1,513, 1,577** |
+| Regions; sites | | 1,555, 1,588, 1,651; 1,018, 958, 962 | 802, 761, 796; 570, 545, 565 |
+| National replicas; key holders | | 141, 140, 152; 47, 52, 52 | 155, 144, 151; 65, 62, 65 |
+| The whole machine before round 1, CPU s | | 1,540, 1,339, 1,404 | 1,293 with the archive's creation, 1,296, 1,198 |
+| Changes of a copy target | | 221, 210, 228 | 117, 144, 147 |
+
+Both requirements are missed. The prediction from appends did not end the changes of a copy target, and no gain of its own is shown.
+Round 2 is the slower one although its code is compiled: its median release comes after 8 s, but its last after 32 to 37 s, against 20 to 22 s in round 1. The cause is unknown.
+Sites prepare round 1's noise at start-up, and round 2 overwrites recycled files; neither was tested as the cause. In the third run's round 2, two regions without a fault moved to a standby and back.
+
+`region.json` cost 110 ms for a contribution in one run of `a82b7787`, at a load average of about 20. **The required 90 ms is not shown.**
+
 ### Compiler options: no gain
 
 Six regions of 30 sites ran in one federation, each with other options, for 3 rounds. Regions with equal work differ by about 8%.
