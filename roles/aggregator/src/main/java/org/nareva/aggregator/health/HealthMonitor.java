@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -24,7 +25,10 @@ import org.nareva.aggregator.rounds.ChildMonitor;
 import org.nareva.aggregator.rounds.TierRole;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.StoragePolicy;
+import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.client.LinkProbe;
+import org.nareva.protocol.v1.LinkReport;
 import org.nareva.replication.Futures;
 import org.nareva.replication.HealthProbes;
 
@@ -33,17 +37,32 @@ import org.nareva.replication.HealthProbes;
  * peers', and transfers the leadership as {@link TransferPolicy} says. Its thread touches no disk.
  */
 public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable {
-  private static final Set<LeaderStep> ALL_STEPS = Set.of(LeaderStep.values());
+  /** The first byte of a request to a peer. */
+  private enum Request {
+    TRY_STEPS,
+    TRY_DISK,
+    /** From a follower: a child's duration for the leader's link. */
+    RECORD_CHILD_LINK;
+
+    byte getCode() {
+      return (byte) List.of(values()).indexOf(this);
+    }
+  }
+
   private static final Set<LeaderStep> IDLE_STEPS =
-      Set.copyOf(EnumSet.complementOf(EnumSet.of(LeaderStep.COPY)));
+      Set.copyOf(
+          EnumSet.complementOf(
+              EnumSet.of(LeaderStep.COPY, LeaderStep.UPLINK, LeaderStep.CHILD_LINK)));
   private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_ROUND_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final long MAX_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long TOLERANCE_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final long COOLDOWN_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final long COOLDOWN_NANOS = TimeUnit.MINUTES.toNanos(5);
+  private static final long UPLINK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(8);
   private static final Duration COMPARISON_INTERVAL = Duration.ofMillis(250);
   private static final Duration IDLE_DISK_INTERVAL = Duration.ofSeconds(5);
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration STARTUP_CHECK_TIME = Duration.ofSeconds(10);
   private static final Duration UNLOADING_TIME = Duration.ofSeconds(2);
 
   // In bytes a second, to all peers. Between these rates a link may be capped; above them a leader
@@ -56,14 +75,13 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   private final LeaderSteps steps;
   private final StepTrials trials;
   private final Semaphore signals = new Semaphore(0);
-  private final PeerDisks peerDisks = new PeerDisks();
+  private final Map<LeaderStep, Long> cooldownEndNanos = new ConcurrentHashMap<>();
   private final Semaphore diskSignals = new Semaphore(0);
   private final AtomicBoolean slowStepReported = new AtomicBoolean();
   private final AtomicReference<Object> lastState = new AtomicReference<>(this);
   private final Thread thread;
   private final Thread idleDiskThread;
   private volatile long lastChangeNanos = System.nanoTime();
-  private volatile long cooldownEndNanos = lastChangeNanos;
   private volatile boolean isWaitingForChange;
   private volatile boolean isMonitoringDisks;
 
@@ -71,6 +89,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   private Map<LeaderStep, Duration> toleratedDurations = Map.of();
   private long toleranceEndNanos = lastChangeNanos;
   private long lastCheckNanos = lastChangeNanos;
+  private long nextUplinkNanos = lastChangeNanos;
   private long rateStartNanos = lastChangeNanos;
   private long rateStartByteCount;
 
@@ -110,6 +129,21 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   @Override
   public byte[] answerPeer(ByteBuffer request) {
     replica.requireReady();
+    return switch (Request.values()[request.get()]) {
+      case TRY_STEPS -> tryStepsForLeader(request).encode();
+      case TRY_DISK -> {
+        var _ = checkStep(LeaderStep.DISK);
+        boolean isBlocked = probes.hasFailedProbe() || replica.work.hasOverdueOperation();
+        yield new byte[] {(byte) (isBlocked ? 0 : 1)};
+      }
+      case RECORD_CHILD_LINK -> {
+        recordLeaderLink(request.getLong());
+        yield new byte[0];
+      }
+    };
+  }
+
+  private HealthReport tryStepsForLeader(ByteBuffer request) {
     steps.isRecovering = request.get() != 0;
     Set<LeaderStep> slowSteps = EnumSet.noneOf(LeaderStep.class);
     for (LeaderStep step : LeaderStep.values()) {
@@ -117,21 +151,45 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
         slowSteps.add(step);
       }
     }
-    if (request.hasRemaining() && request.get() != 0) {
-      var _ = checkStep(LeaderStep.DISK);
-      boolean isBlocked = probes.hasFailedProbe() || replica.work.hasOverdueOperation();
-      return PeerDisks.encodeAnswer(!isBlocked);
-    }
+    Map<LeaderStep, StepTrials.Trial> running = trials.startTrials(slowSteps);
     Map<LeaderStep, Duration> durations = new EnumMap<>(LeaderStep.class);
-    trials
-        .startTrials(slowSteps)
-        .forEach(
-            (step, trial) -> {
-              if (trial.awaitDone(LeaderSteps.TIMEOUT)) {
-                durations.put(step, trial.getDuration());
-              }
-            });
-    return new HealthReport(System.nanoTime() - cooldownEndNanos < 0, durations).encode();
+    for (LeaderStep step : LeaderStep.values()) {
+      StepTrials.Trial trial = running.get(step);
+      if (trial == null || trial.awaitDone(LeaderSteps.TIMEOUT)) {
+        durations.put(step, trial == null ? Duration.ZERO : trial.getDuration());
+      }
+    }
+    long now = System.nanoTime();
+    return new HealthReport(
+        Maps.filterValues(cooldownEndNanos, end -> now - end < 0).keySet(), durations);
+  }
+
+  /** A follower passes a report on through the Raft port, since the leader's API link is slow. */
+  void recordLinkReport(LinkReport report) {
+    if (!replica.group.findLeaderId().equals(Optional.of(report.getLeaderId()))) {
+      return;
+    }
+    if (isElected()) {
+      recordLeaderLink(report.getLeaderMillis());
+    } else if (report.getFollowerMillis() > 0) {
+      Duration duration = convertProbeMillis(report.getFollowerMillis());
+      steps.childLinks.recordAsFollower(duration, System.nanoTime());
+      byte[] request =
+          ByteBuffer.allocate(1 + Long.BYTES)
+              .put(Request.RECORD_CHILD_LINK.getCode())
+              .putLong(report.getLeaderMillis())
+              .array();
+      var _ = probes.askPeer(report.getLeaderId(), request, PEER_TIMEOUT);
+    }
+  }
+
+  private void recordLeaderLink(long millis) {
+    steps.childLinks.recordAsLeader(convertProbeMillis(millis), System.nanoTime());
+    signals.release();
+  }
+
+  private static Duration convertProbeMillis(long millis) {
+    return Duration.ofMillis(Math.clamp(millis, 0, LinkProbe.TIMEOUT.toMillis()));
   }
 
   /** Tries {@code step} unless it has just succeeded, and returns within 2 s whether it works. */
@@ -226,24 +284,15 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
    * Returns, for each peer that answers, whether its disk works. A working majority ends the wait.
    */
   private List<Boolean> checkPeerDisks(boolean isOwnDiskWorking) throws InterruptedException {
-    byte[] request = createRequest(Set.of(), /* isDiskOnly= */ true);
-    Map<String, Future<byte[]>> calls = new HashMap<>();
+    byte[] request = {Request.TRY_DISK.getCode()};
     List<Boolean> results = new CopyOnWriteArrayList<>();
-    for (String id : probes.getPeerIds()) {
-      if (peerDisks.isCheckDue(id, System.nanoTime())) {
-        calls.put(id, probes.askPeer(id, request, PEER_TIMEOUT));
-      } else {
-        results.add(true);
-      }
-    }
-    int majority = (probes.getPeerIds().size() + 1) / 2 + 1;
     var _ =
         Futures.awaitSuccesses(
-            calls.entrySet(),
-            majority - results.size() - (isOwnDiskWorking ? 1 : 0),
-            call -> {
-              byte[] answer = call.getValue().get(PEER_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
-              boolean isWorking = peerDisks.recordAnswer(call.getKey(), answer, System.nanoTime());
+            probes.getPeerIds(),
+            replica.group.getVoters().getMajority() - (isOwnDiskWorking ? 1 : 0),
+            id -> {
+              Future<byte[]> call = probes.askPeer(id, request, PEER_TIMEOUT);
+              boolean isWorking = Futures.await(call, PEER_TIMEOUT)[0] != 0;
               results.add(isWorking);
               return isWorking;
             });
@@ -274,8 +323,18 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
       boolean isCopyDue =
           Rounds.isInProgress(round)
               && (lastCheckNanos - lastChangeNanos < MAX_ROUND_CHECK_INTERVAL_NANOS
-                  || round.getChildrenList().stream().anyMatch(child -> child.hasOffer()));
-      due.addAll(isCopyDue ? ALL_STEPS : IDLE_STEPS);
+                  || hasReservedUpload());
+      due.addAll(IDLE_STEPS);
+      if (isCopyDue) {
+        due.add(LeaderStep.COPY);
+      }
+      if (steps.hasOverdueUpstreamTransfer() && lastCheckNanos - nextUplinkNanos >= 0) {
+        nextUplinkNanos = lastCheckNanos + UPLINK_INTERVAL_NANOS;
+        due.add(LeaderStep.UPLINK);
+      }
+    }
+    if (isSlow(LeaderStep.CHILD_LINK, steps.childLinks.getAsLeader(System.nanoTime()), false)) {
+      due.add(LeaderStep.CHILD_LINK);
     }
     if (slowStepReported.getAndSet(false)) {
       due.addAll(List.of(LeaderStep.DISK, LeaderStep.COPY));
@@ -325,20 +384,18 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
         Future<byte[]> call = calls.get(peerId);
         if (call != null && call.isDone()) {
           var step = policy.recordReport(peerId, readReport(call), own, checkTime.elapsed());
-          if (step.isPresent()) {
+          if (step.isPresent() && !mayBeStartingUp(step.get(), checkTime.elapsed())) {
             transferLeadership(peerId, step.get());
             return;
           }
         }
         if (call == null || call.isDone()) {
-          calls.put(
-              peerId,
-              probes.askPeer(
-                  peerId, createRequest(slowSteps, /* isDiskOnly= */ false), PEER_TIMEOUT));
+          calls.put(peerId, probes.askPeer(peerId, createStepsRequest(slowSteps), PEER_TIMEOUT));
         }
       }
       if (policy.hasNoBetterPeer(calls.size())) {
-        toleratedDurations = own;
+        // Each report of a child names a faster peer, so the next is worth a check.
+        toleratedDurations = Maps.filterKeys(own, step -> step != LeaderStep.CHILD_LINK);
         toleranceEndNanos = System.nanoTime() + TOLERANCE_NANOS;
         return;
       }
@@ -346,14 +403,23 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
     }
   }
 
-  /** A release before 0.4.2 ignores {@code isDiskOnly}, and tries every step. */
-  private byte[] createRequest(Set<LeaderStep> slowSteps, boolean isDiskOnly) {
-    ByteBuffer request = ByteBuffer.allocate(2 + ALL_STEPS.size());
-    request.put((byte) (steps.isRecovering ? 1 : 0));
+  /**
+   * When a federation starts, all groups dial at once, and chance decides who is answered first.
+   */
+  private boolean mayBeStartingUp(LeaderStep step, Duration checkTime) {
+    return step == LeaderStep.UPSTREAM
+        && replica.tier == Tier.REGIONAL
+        && replica.getRound().getNumber() == 0
+        && checkTime.compareTo(STARTUP_CHECK_TIME) < 0;
+  }
+
+  private byte[] createStepsRequest(Set<LeaderStep> slowSteps) {
+    ByteBuffer request = ByteBuffer.allocate(2 + LeaderStep.values().length);
+    request.put(Request.TRY_STEPS.getCode()).put((byte) (steps.isRecovering ? 1 : 0));
     for (LeaderStep step : LeaderStep.values()) {
       request.put((byte) (slowSteps.contains(step) ? 1 : 0));
     }
-    return request.put((byte) (isDiskOnly ? 1 : 0)).array();
+    return request.array();
   }
 
   private boolean isSlow(LeaderStep step, Duration duration, boolean isBusy) {
@@ -366,14 +432,15 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
             : Duration.ZERO;
     Duration limit =
         Comparators.max(step.threshold, Comparators.min(tolerated, LeaderSteps.TIMEOUT));
-    return !(step == LeaderStep.COMPUTE ? isFinishingRound() : isBusy)
+    return !(step == LeaderStep.COMPUTE ? hasReservedUpload() : isBusy)
         && duration.compareTo(limit) > 0;
   }
 
-  /** A successor would have to add the accepted payloads again, which takes up to 2 s. */
-  private boolean isFinishingRound() {
+  /** A successor would have to resume the uploads, and add the accepted payloads again. */
+  private boolean hasReservedUpload() {
     Round round = replica.getRound();
-    return Rounds.isInProgress(round) && !Rounds.getAcceptedChildren(round).isEmpty();
+    return Rounds.isInProgress(round)
+        && round.getChildrenList().stream().anyMatch(child -> child.hasOffer());
   }
 
   private static HealthReport readReport(Future<byte[]> call) {
@@ -383,14 +450,19 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   }
 
   private void transferLeadership(String peerId, LeaderStep step) throws InterruptedException {
-    cooldownEndNanos = System.nanoTime() + COOLDOWN_NANOS;
+    cooldownEndNanos.put(step, System.nanoTime() + COOLDOWN_NANOS);
     replica.group.transferLeadership(peerId);
     // Last, because the log file may be on the disk that has failed.
     replica.listener.accept(new AggregatorEvent.SteppingDown(peerId, step));
     Thread.sleep(UNLOADING_TIME);
-    // The cooldown is for a step that is slow only under a leader's load.
-    if (!trials.startTrial(step, Duration.ZERO).awaitDone(step.threshold)) {
-      cooldownEndNanos = System.nanoTime();
+    // The cooldown is for a step that is slow only under a leader's load. No trial shows whether
+    // the children's links and the steal time were.
+    if (step != LeaderStep.CHILD_LINK && step != LeaderStep.COMPUTE) {
+      StepTrials.Trial trial = trials.startTrial(step, Duration.ZERO);
+      if (!trial.awaitDone(LeaderSteps.TIMEOUT)
+          || trial.getDuration().compareTo(step.threshold) > 0) {
+        cooldownEndNanos.remove(step);
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import io.grpc.BindableService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import org.nareva.aggregator.copies.CopyService;
@@ -19,7 +20,11 @@ import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.transfers.RunningSum;
 import org.nareva.aggregator.versions.RegionalVersions;
 import org.nareva.aggregator.watermarks.RegisterCall;
+import org.nareva.client.GroupClient;
+import org.nareva.client.TransferMonitor;
+import org.nareva.config.Roster;
 import org.nareva.protocol.v1.WatermarkRegistersGrpc;
+import org.nareva.replication.Futures;
 
 /** A regional group: the rounds of its own region, and its copies of the saved versions. */
 public final class RegionalRole extends RegionalRounds implements TierRole {
@@ -78,7 +83,22 @@ public final class RegionalRole extends RegionalRounds implements TierRole {
 
   @Override
   public boolean reachesUpstream(Duration timeout) throws InterruptedException {
-    return getSubscription().isConnected(CONNECTED_TIMEOUT) || national.reachesLeader(timeout);
+    if (getSubscription().isConnected(CONNECTED_TIMEOUT)) {
+      return true;
+    }
+    if (!replica.group.isLeader() || replica.getRound().getNumber() == 0) {
+      return national.reachesLeader(timeout);
+    }
+    // On a slow link, each call on the leader's own connections waits behind its summary.
+    try (var unloaded = new GroupClient(replica.config, Roster.NATIONAL_GROUP, List.of())) {
+      return Futures.awaitSuccesses(
+          List.of(national, unloaded), 1, client -> client.reachesLeader(timeout));
+    }
+  }
+
+  @Override
+  public Optional<TransferMonitor> findUpstreamTransfers() {
+    return Optional.of(national.getTransfers());
   }
 
   @Override
