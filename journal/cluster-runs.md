@@ -65,3 +65,9 @@ Every promise held, and every eligible site was included. The rounds took 21.6, 
 | 3, with a national failover | 8.3, 14.4 | Releases until 8.3 s; then 6.3 s from the last seal to a reader |
 
 Steal time moved a leadership 219 times.
+
+## The main job at `95bf2678`
+
+The same layout on other machines gave 19.7, 14.0, 13.9, 13.8 and 17.4 s, and `main-degraded.json` 19.8, 17.2, 15.5, 13.8 and 14.1 s. Both kept every promise.
+That is slower than before, although one idle machine shows a large gain. The median region sealed at 6.1 to 9.2 s, and the same few regions were last in each round.
+Is that these machines, or the stricter rule for steal time? Only alternating runs on one set of machines can tell.
