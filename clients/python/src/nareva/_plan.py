@@ -1,6 +1,6 @@
 """A model's run plan: its server optimizer, statistics and per-round configuration.
 
-docs/reference/run-plan.md describes the metadata, and RunPlan.java reads it.
+docs/reference/own-trainer.md describes the metadata, and RunPlan.java reads it.
 """
 
 import json

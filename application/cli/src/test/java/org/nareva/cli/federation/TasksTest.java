@@ -11,13 +11,11 @@ import java.io.FileNotFoundException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.client.ModelReader;
 import org.nareva.client.ReadEndpoints;
-import org.nareva.config.Member;
 import org.nareva.documents.Artifact;
 import org.nareva.privacy.Accountant;
 import org.nareva.privacy.Budget;
@@ -51,9 +49,9 @@ class TasksTest {
           .isEqualTo(predictRisks(federation));
       nodes.resumeTraining();
       for (String groupId : List.of("national", "region-0")) {
-        int receiptCount = nodes.receiptCount.get();
-        InProcessFederation.waitUntil(
-            () -> nodes.receiptCount.get() > receiptCount || receiptCount == 12 * 8);
+        // Unlike a receipt, no payment is missed in a failover. There are 12 rounds of 8 sites.
+        int nextCount = Math.min(nodes.payments.size() + 1, 12 * 8);
+        InProcessFederation.waitUntil(nodes.payments::size, count -> count >= nextCount);
         restartLeader(nodes, groupId);
       }
       federation.awaitFinish("mortality", 4);
@@ -241,15 +239,7 @@ class TasksTest {
   }
 
   private static void restartLeader(InProcessFederation nodes, String groupId) throws Exception {
-    String id =
-        InProcessFederation.waitUntil(
-                () ->
-                    nodes.roster.getReplicas(groupId).stream()
-                        .map(Member::id)
-                        .filter(each -> nodes.getAggregator(each).getStatus().getLeader())
-                        .findAny(),
-                Optional::isPresent)
-            .orElseThrow();
+    String id = nodes.awaitLeaderId(groupId);
     nodes.stopNode(id);
     nodes.startNode(id);
   }
