@@ -24,7 +24,7 @@ Few were timed alone, since one idle machine served every benchmark.
 | --- | --- |
 | The leader commits each key sum before it checks it, so followers work beside it. A dishonest holder costs them at most the leader's 21 passes. | Followers end within 0.05 s of the leader, not 1.1 s after it. |
 | Unmasking feeds the Rice coder, and the step reads the packed aggregate, as a replay does. Each chunk has a CRC, because the payload store is exposed to damage. | 440 MB less written at each replica. It costs two decodes, 0.6 CPU seconds. With the row above, in a machine's second run: 3.5 to 3.9 s before, 3.1 to 3.7 after. |
-| C2 may not inline the national tier's SIMD loops | Inlined into `transformNext`, `addBlock` exhausted the node budget, and allocated 10 bytes a value: a collection every 10 ms. Young collections in a run: 300 to 393 before, 217 to 270 after. |
+| C2 may not inline the national tier's SIMD loops | Inlined into `transformNext`, `addBlock` exhausted the node budget, and allocated 10 bytes a value: a collection every 10 ms. The pass took 1.0 s before, and 0.5 after. |
 | No class unloading in a marking, and an initial heap of 256 MiB | Remark pauses in a run: 715 to 949 ms before, 14 to 62 after |
 | 8 segments in progress for a hashed file, not 64 | Writers had spun on the inode's lock for a fifth of the step's CPU time. The hash ends 15 ms after the last write, not 250. |
 | With that, a national replica queues 4 chunks of a region's download, not 1 | The copy of 153 MB: 1.0 s before, 0.63 after |
@@ -81,7 +81,12 @@ On the idle EPYC, with the tracing agent, and data on disk unless stated. Each r
 | `dense-110m.json`, a machine's first run, on a busy host | The first two changes, the warm-up and the decoder | 11.0, 9.3, 8.3 | 6.1, 4.3, 4.3 |
 | Its second run | The same | 7.2, 5.8, 5.4 | 3.7, 3.2, 3.1 |
 | A machine's first run | `ae846225`, which still allocates | 10.4, 5.5, 5.2 | 5.7, 3.0, 2.7 |
+| A machine's first run, without the agent | `a82b7787` | 10.3, 4.8, 4.6 | 5.5, 2.2, 2.1 |
+| Its second run | `a82b7787` | 5.6, 4.4, 4.5 | 2.5, 2.0, 2.1 |
+| `transformer-local.json`, that machine's third run, without the agent | `a82b7787` | 22.8, 17.7, 17.2 | 5.3, 2.6, 2.8 |
 | `dense-1b.json`; the sites' and the region's 77 GiB in tmpfs, the national replicas' 47 on disk | `ae846225` | About 84 and 75 | 55, 33 |
+
+**A new machine's first round misses both limits.** A warm round's 2.05 s are 0.25 for the sum, 0.5 for the upload, 0.5 to unmask and store, 0.7 for the step beside the region's copy, and 0.1 to certify.
 
 The last row is from the log and the trace: both versions had all 8 sites, but a timeout of the script ended the history's check, so there is no report. One national replica never obtained version 0, from the bug above.
 No heap grew beyond 512 MiB. The start took 170 s.
