@@ -17,8 +17,8 @@ import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * How the server steps of a run treat a supplied model: docs/reference/own-trainer.md. It is JSON in
- * the model's metadata, so the hash in each signed version covers it.
+ * How the server steps of a run treat a supplied model: docs/reference/own-trainer.md. It is JSON
+ * in the model's metadata, so the hash in each signed version covers it.
  *
  * @param learningRate Adam's constant step size; null for the default schedule
  * @param momentum the decay of the first moment; null for the optimizer's default
