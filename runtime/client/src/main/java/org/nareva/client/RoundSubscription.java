@@ -200,10 +200,11 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     }
   }
 
-  /** Returns the region's latest version, once that is not {@code known} and the site checks in. */
+  /** Returns the version announced since the last opening, if not {@code known}, after a check-in. */
   public synchronized SignedVersion awaitAnnouncedVersion(SignedVersion known)
       throws InterruptedException {
     while (announcedVersion.equals(known)
+        || announcedVersion.equals(SignedVersion.getDefaultInstance())
         || report.getCheckIn().equals(CheckIn.getDefaultInstance())) {
       wait();
     }
@@ -273,6 +274,8 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     }
     if (next.getRound() > view.getRound()) {
       view = next;
+      // The region may announce no later version, and a new roster can invalidate this one.
+      announcedVersion = SignedVersion.getDefaultInstance();
     } else {
       view = next.getSpec().isEmpty() ? next.toBuilder().setSpec(view.getSpec()).build() : next;
     }

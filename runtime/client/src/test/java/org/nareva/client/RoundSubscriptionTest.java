@@ -1,11 +1,13 @@
 package org.nareva.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,8 +16,10 @@ import org.nareva.config.NodeConfig;
 import org.nareva.config.Provisioner;
 import org.nareva.config.Schedule;
 import org.nareva.config.Settings;
+import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.SignedVersion;
 
 /** A site's heartbeat interval under the default schedule, whose period is 1,200 s. */
 class RoundSubscriptionTest {
@@ -86,6 +90,35 @@ class RoundSubscriptionTest {
 
       assertThat(Duration.ofNanos(System.nanoTime() - subscription.getOpenedAtNanos()).toHours())
           .isEqualTo(expectedHours);
+    }
+  }
+
+  /** Small models are not announced, and a later roster can invalidate the old signatures. */
+  @Test
+  void announcementExpiresWhenTheNextRoundOpens() throws Exception {
+    try (var client = new RegionClient(site);
+        var subscription = new RoundSubscription(site, client, () -> {})) {
+      SignedVersion none = SignedVersion.getDefaultInstance();
+      SignedVersion first = SignedVersion.newBuilder().setRosterVersion(1).build();
+      SignedVersion second = SignedVersion.newBuilder().setRosterVersion(2).build();
+      subscription.updateReport(report -> report.setCheckIn(CheckIn.newBuilder().setRound(1)));
+      subscription.handleView(RoundView.newBuilder().setAnnouncedVersion(first).build());
+      assertThat(subscription.awaitAnnouncedVersion(none)).isEqualTo(first);
+
+      subscription.handleView(RoundView.newBuilder().setRound(1).build());
+      for (SignedVersion known : List.of(none, first)) {
+        // With the flag set, the call throws exactly if it would wait.
+        Thread.currentThread().interrupt();
+        try {
+          assertThatThrownBy(() -> subscription.awaitAnnouncedVersion(known))
+              .isInstanceOf(InterruptedException.class);
+        } finally {
+          var _ = Thread.interrupted();
+        }
+      }
+
+      subscription.handleView(RoundView.newBuilder().setAnnouncedVersion(second).build());
+      assertThat(subscription.awaitAnnouncedVersion(none)).isEqualTo(second);
     }
   }
 }
