@@ -200,7 +200,9 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     }
   }
 
-  /** Returns the version announced since the last opening, if not {@code known}, after a check-in. */
+  /**
+   * Returns the version announced since the last opening, if not {@code known}, after a check-in.
+   */
   public synchronized SignedVersion awaitAnnouncedVersion(SignedVersion known)
       throws InterruptedException {
     while (announcedVersion.equals(known)
