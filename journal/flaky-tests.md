@@ -12,6 +12,8 @@
 | `historySurvivesTheLossOfEveryHolderInTurn…` timed out, with random delays | A holder had missed the first seeding, so the first wipe of two left three empty. | The class waits until all 7 have joined. |
 | `SiteRoundTest.resendsTheSameBytesToANewAssignee…` timed out | In the product, read from the code: a site's worker saw the sealed round and ended, while its supervisor saw only the reopening, and waited for that worker. | Both use the first closed view that either has seen. |
 | `refusesVersionWithoutNationalMajority` got another message | In the product: an attempt that the client had aborted for a change of leader replaced the real cause. | It is treated like the client's own timeout. |
+| Two tests of `StalledConnectionTest` counted 2 connections | The new link probe dials the leader at a random time of a long transfer. | They count the connections that carry the transfer's service. |
+| `regionThatCannotStoreTheModel…` counted 27 sites, with random delays | A standby adopted the failing region, so the test needed two rounds within 6 s. | It has no standbys. |
 | None yet | Five classes took a masked release for a paid one, although the grant lies between. | They wait for the ledgers' commits. |
 | None yet | `FaultySiteTest` counted rounds itself, but a round without the suspended site can pass between two views. | It takes the round from the view. |
 | None yet | `RestoreTest` raced with the repair of the files that it had deleted. | Downloads are blocked. |

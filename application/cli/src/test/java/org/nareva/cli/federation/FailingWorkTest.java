@@ -97,7 +97,8 @@ class FailingWorkTest {
     var schedule = new Schedule(Duration.ZERO, deadline, deadline, null, null, 2, true);
     Settings settings =
         Settings.create(InProcessFederation.DIMENSION, new Budget(8, 1e-6, 2), 8, schedule);
-    var plan = FederationFile.createLocal(settings, List.of(19, 8), 1, 1);
+    // A standby would adopt the region's sites 6 s after its withdrawal.
+    var plan = FederationFile.createLocal(settings, List.of(19, 8), 1, 1).withoutStandbys();
     try (var federation = new InProcessFederation(Provisioner.create(plan, directory))) {
       // The region copies version 0 as soon as the national tier has saved it.
       federation.startNodes("national-0");

@@ -1,5 +1,13 @@
 package org.nareva.cli.federation;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.net.SocketAddress;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerCall;
+import io.grpc.Metadata;
+import io.grpc.Grpc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -55,6 +63,10 @@ class StalledConnectionTest {
   private final FaultyNetwork network = new FaultyNetwork();
   private final List<RpcServer> servers = new ArrayList<>();
   private final AtomicInteger reservationCount = new AtomicInteger();
+
+  /** The sources of the mock leader's calls. A link probe has its own connection, and is omitted. */
+  private final Set<SocketAddress> leaderConnections = ConcurrentHashMap.newKeySet();
+
   private volatile Duration reservationDelay = Duration.ZERO;
   private volatile Runnable uploadListener = () -> {};
   private volatile Offer offer;
@@ -73,7 +85,7 @@ class StalledConnectionTest {
           RpcServer.start(
               federation.loadNode("region-0-replica-" + index),
               List.of(new MockReplica(index == 0)),
-              List.of()));
+              index == 0 ? List.of(new ConnectionRecorder()) : List.of()));
     }
     site = federation.loadNode(SITE_ID);
     client = new GroupClient(site, "region-0", List.of());
@@ -105,7 +117,7 @@ class StalledConnectionTest {
     deliverPayload(1000);
 
     assertThat(reservationCount).hasValue(1);
-    assertThat(getSiteLink(LEADER_ID).connectionCount).hasValue(1);
+    assertThat(leaderConnections).hasSize(1);
   }
 
   @Test
@@ -115,7 +127,7 @@ class StalledConnectionTest {
     deliverPayload(250_000);
 
     assertThat(reservationCount).hasValue(1);
-    assertThat(getSiteLink(LEADER_ID).connectionCount).hasValue(1);
+    assertThat(leaderConnections).hasSize(1);
   }
 
   @Test
@@ -188,6 +200,15 @@ class StalledConnectionTest {
   private static <T> void sendReply(StreamObserver<T> response, T reply) {
     response.onNext(reply);
     response.onCompleted();
+  }
+
+  private final class ConnectionRecorder implements ServerInterceptor {
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+        ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+      leaderConnections.add(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
+      return next.startCall(call, headers);
+    }
   }
 
   private final class MockReplica extends AggregatorGrpc.AggregatorImplBase {
