@@ -1,23 +1,23 @@
 package org.nareva.cli.federation;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import java.net.SocketAddress;
-import io.grpc.ServerInterceptor;
-import io.grpc.ServerCallHandler;
-import io.grpc.ServerCall;
-import io.grpc.Metadata;
-import io.grpc.Grpc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.Grpc;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.net.SocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,7 +64,9 @@ class StalledConnectionTest {
   private final List<RpcServer> servers = new ArrayList<>();
   private final AtomicInteger reservationCount = new AtomicInteger();
 
-  /** The sources of the mock leader's calls. A link probe has its own connection, and is omitted. */
+  /**
+   * The sources of the mock leader's calls. A link probe has its own connection, and is omitted.
+   */
   private final Set<SocketAddress> leaderConnections = ConcurrentHashMap.newKeySet();
 
   private volatile Duration reservationDelay = Duration.ZERO;
