@@ -3,13 +3,21 @@ package org.nareva.cli.federation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.Grpc;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.net.SocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,6 +63,12 @@ class StalledConnectionTest {
   private final FaultyNetwork network = new FaultyNetwork();
   private final List<RpcServer> servers = new ArrayList<>();
   private final AtomicInteger reservationCount = new AtomicInteger();
+
+  /**
+   * The sources of the mock leader's calls. A link probe has its own connection, and is omitted.
+   */
+  private final Set<SocketAddress> leaderConnections = ConcurrentHashMap.newKeySet();
+
   private volatile Duration reservationDelay = Duration.ZERO;
   private volatile Runnable uploadListener = () -> {};
   private volatile Offer offer;
@@ -73,7 +87,7 @@ class StalledConnectionTest {
           RpcServer.start(
               federation.loadNode("region-0-replica-" + index),
               List.of(new MockReplica(index == 0)),
-              List.of()));
+              index == 0 ? List.of(new ConnectionRecorder()) : List.of()));
     }
     site = federation.loadNode(SITE_ID);
     client = new GroupClient(site, "region-0", List.of());
@@ -105,7 +119,7 @@ class StalledConnectionTest {
     deliverPayload(1000);
 
     assertThat(reservationCount).hasValue(1);
-    assertThat(getSiteLink(LEADER_ID).connectionCount).hasValue(1);
+    assertThat(leaderConnections).hasSize(1);
   }
 
   @Test
@@ -115,7 +129,7 @@ class StalledConnectionTest {
     deliverPayload(250_000);
 
     assertThat(reservationCount).hasValue(1);
-    assertThat(getSiteLink(LEADER_ID).connectionCount).hasValue(1);
+    assertThat(leaderConnections).hasSize(1);
   }
 
   @Test
@@ -188,6 +202,15 @@ class StalledConnectionTest {
   private static <T> void sendReply(StreamObserver<T> response, T reply) {
     response.onNext(reply);
     response.onCompleted();
+  }
+
+  private final class ConnectionRecorder implements ServerInterceptor {
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+        ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+      leaderConnections.add(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
+      return next.startCall(call, headers);
+    }
   }
 
   private final class MockReplica extends AggregatorGrpc.AggregatorImplBase {
