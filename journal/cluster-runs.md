@@ -71,3 +71,18 @@ Steal time moved a leadership 219 times.
 The same layout on other machines gave 19.7, 14.0, 13.9, 13.8 and 17.4 s, and `main-degraded.json` 19.8, 17.2, 15.5, 13.8 and 14.1 s. Both kept every promise.
 That is slower than before, although one idle machine shows a large gain. The median region sealed at 6.1 to 9.2 s, and the same few regions were last in each round.
 Is that these machines, or the stricter rule for steal time? Only alternating runs on one set of machines can tell.
+
+It was the machines. On a third set, with 3 rounds and a period of 25 s, all four runs kept every promise:
+
+| In this order | Rounds, s | CPU s: regions, sites |
+| --- | --- | --- |
+| `95bf2678` | 11.3, 11.1, 11.3 | 844, 791 |
+| `3dfdb2ab` | 17.2, 14.5, 11.8 | 1,085, 1,037 |
+| `95bf2678` | 11.5, 10.5, 9.7 | 777, 744 |
+| `3dfdb2ab` | 12.6, 11.2, 12.4 | 965, 939 |
+
+So one commit's worst round varies from 11 to 20 s between sets of machines, and only alternating runs compare two commits.
+
+## `transformer.json` again
+
+With 6 cores for each regional host and 3 for each site host, does a round meet 200 s, and does its history pass?
