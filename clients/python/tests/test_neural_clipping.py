@@ -166,6 +166,26 @@ def test_skips_only_a_patient_whose_loss_raises(capsys):
     assert capsys.readouterr().err.count("skipped a patient") == 1
 
 
+@pytest.mark.parametrize("code", [-3, 0, 1, 5])
+def test_a_computed_embedding_table_keeps_patients_separate(code):
+    """PyTorch's batching rule would index one concatenated table, with one padding row in all."""
+    torch.manual_seed(0)
+    network = nn.Embedding(4, 3, padding_idx=0)
+    nn.init.normal_(network.weight)
+    nn.utils.parametrize.register_parametrization(network, "weight", nn.Tanh())
+
+    def compute_codes_sum(codes, scales):
+        tensors = [torch.tensor(codes), torch.tensor(scales)]
+        records = neural.PatientRecords(tensors, torch.arange(len(codes)))
+        return compute_sum(network, records, 1, lambda x, scale: network(x).sum(1) * scale)
+
+    own = compute_codes_sum([code], [-100.0])
+    change = compute_codes_sum([1, code, 1], [1.0, -100.0, 1.0]) - 2 * compute_codes_sum([1], [1.0])
+
+    assert (change - own).norm() < 1e-12
+    assert float(own.norm()) == pytest.approx(1 if code == 1 else 0)
+
+
 def test_counts_a_patients_first_1024_rows():
     network = nn.Linear(1, 1, bias=False)
     records = neural.PatientRecords([torch.arange(2000.0)[:, None]], torch.zeros(2000))
@@ -206,6 +226,8 @@ def add_call_count(layer, numbers):
         (lambda: Function(lambda f, x: f.linear(x + torch.randn(3))), "random numbers"),
         (lambda: Function(lambda f, x: f.linear(x.view(3))), "two rows of zeros"),
         (lambda: Function(lambda _, x: functional.embedding_bag(x.long(), x)), "use Embedding"),
+        (lambda: Function(lambda f, x: torch.embedding(f.linear(x), x.long())), "^embedding can"),
+        (lambda: Function(lambda f, x: f.linear(x).index_fill(1, x[0].long(), 0)), "index_fill"),
         (lambda: Function(lambda f, x: x), "depends on no parameter"),
         (lambda: torch.jit.trace(nn.Linear(3, 1), torch.zeros(1, 3)), "TorchScript"),
     ],

@@ -17,6 +17,9 @@ from torch.nn.attention import SDPBackend, sdpa_kernel
 from nareva.neural._terms import PatientTerms, Products
 
 _OWNER_ATTRIBUTE = "_nareva_batch"
+# Their batching rules concatenate all patients' tensors and add an offset to each index, so a
+# negative or excessive index selects another patient's values.
+_OFFSET_OPERATIONS = frozenset({"embedding", "index_fill", "index_fill_"})
 
 
 class PatientMixingError(ValueError):
@@ -112,6 +115,11 @@ class BatchRecorder(torch.overrides.TorchFunctionMode):
             raise ValueError("EmbeddingBag is not supported; use Embedding, and sum its result")
         elif function is functional.batch_norm and options["training"]:
             raise PatientMixingError("batch_norm with training=True mixes patients; use layer_norm")
+        elif (name := getattr(function, "__name__", "").partition(".")[0]) in _OFFSET_OPERATIONS:
+            raise PatientMixingError(
+                f"{name} can index another patient's tensor; use torch.nn.functional.embedding,"
+                " masked_fill or scatter"
+            )
         else:
             arguments, options = _map_tensors(self._get_view, (arguments, options))
             result = function(*arguments, **options)
@@ -152,7 +160,7 @@ class BatchRecorder(torch.overrides.TorchFunctionMode):
             )
         name = self._names.get(id(weight))
         if name is None:
-            return functional.embedding(input, weight, padding_idx)
+            return _select_rows(input, weight, padding_idx)
         indices = self.unbatch_tensor(input).to(torch.int64, copy=True)
         indices = indices.reshape(len(indices), -1)
 
@@ -208,6 +216,17 @@ class BatchRecorder(torch.overrides.TorchFunctionMode):
                 " patients; keep no state between calls"
             )
         return tensor
+
+
+def _select_rows(indices: Tensor, table: Tensor, padding_index: int | None) -> Tensor:
+    """As functional.embedding, which for a batched table is one of _OFFSET_OPERATIONS.
+
+    Its padding_idx would also apply only to the first patient of a batch.
+    """
+    rows = table.index_select(0, indices.flatten().long()).reshape(*indices.shape, table.shape[1])
+    if padding_index is None:
+        return rows
+    return torch.where(indices[..., None] == padding_index % len(table), rows.detach(), rows)
 
 
 @contextlib.contextmanager
