@@ -45,15 +45,16 @@ final class FactStore implements Closeable {
       CREATE TABLE invalid (patient TEXT);
       CREATE TABLE emergency (patient TEXT, day INT);
       CREATE TABLE visit (patient TEXT, id TEXT, start_day INT, end_day INT, is_elective INT, discharge TEXT);
-      CREATE TABLE code (visit TEXT, kind TEXT, code TEXT, resource TEXT);
-      CREATE TABLE link (visit TEXT, resource TEXT);
+      CREATE TABLE code (patient TEXT, visit TEXT, kind TEXT, code TEXT, resource TEXT);
+      CREATE TABLE link (patient TEXT, visit TEXT, resource TEXT);
       """;
 
   private static final String INDICES =
       """
       CREATE INDEX link_resource ON link (resource);
-      INSERT INTO code SELECT link.visit, kind, code, NULL FROM code CROSS JOIN link USING (resource);
-      CREATE INDEX code_visit ON code (visit, kind, code);
+      INSERT INTO code SELECT patient, link.visit, kind, code, NULL
+        FROM code CROSS JOIN link USING (patient, resource);
+      CREATE INDEX code_visit ON code (patient, visit, kind, code);
       CREATE INDEX person_patient ON person (patient, birth_year, sex);
       CREATE INDEX death_patient ON death (patient, day);
       CREATE INDEX invalid_patient ON invalid (patient);
@@ -63,8 +64,10 @@ final class FactStore implements Closeable {
   private static final String VISITS =
       """
       SELECT patient, id, start_day, end_day, is_elective, discharge,
-        (SELECT group_concat(code, ' ') FROM code WHERE visit = id AND kind = 'DIAGNOSIS'),
-        (SELECT group_concat(code, ' ') FROM code WHERE visit = id AND kind = 'PROCEDURE')
+        (SELECT group_concat(code, ' ') FROM code
+          WHERE patient = visit.patient AND visit = id AND kind = 'DIAGNOSIS'),
+        (SELECT group_concat(code, ' ') FROM code
+          WHERE patient = visit.patient AND visit = id AND kind = 'PROCEDURE')
       FROM visit WHERE patient NOT IN invalid ORDER BY patient
       """;
 
@@ -129,17 +132,20 @@ final class FactStore implements Closeable {
     insertRow("visit", patient, id, startDay, endDay, isElective, discharge.name());
   }
 
-  /** The code belongs to {@code visit}, and to each that is linked to {@code resource}. */
-  void addCode(String visit, CodeKind kind, String code, @Nullable String resource)
+  /**
+   * The code belongs to {@code visit}, and to each that is linked to {@code resource}, if that is a
+   * visit of {@code patient}.
+   */
+  void addCode(String patient, String visit, CodeKind kind, String code, @Nullable String resource)
       throws IOException {
     if (!code.isEmpty()) {
       insertRow(
-          "code", visit, kind.name(), CODE_SEPARATORS.matcher(code).replaceAll("_"), resource);
+          "code", patient, visit, kind.name(), CODE_SEPARATORS.matcher(code).replaceAll("_"), resource);
     }
   }
 
-  void addLink(String visit, String resource) throws IOException {
-    insertRow("link", visit, resource);
+  void addLink(String patient, String visit, String resource) throws IOException {
+    insertRow("link", patient, visit, resource);
   }
 
   /** Skips the whole patient, since one missing visit could change another's label. */
@@ -188,7 +194,7 @@ final class FactStore implements Closeable {
 
   private void resolveAliases() throws SQLException, IOException {
     executeScript("CREATE INDEX alias_patient ON alias (patient)");
-    for (String table : List.of("death", "invalid", "emergency", "visit")) {
+    for (String table : List.of("death", "invalid", "emergency", "visit", "code", "link")) {
       String rows = " WHERE patient IN (SELECT patient FROM alias)";
       for (int depth = 0; countPatients(table + rows) > 0; depth++) {
         if (depth == MAX_ALIAS_DEPTH) {

@@ -170,7 +170,7 @@ public final class FhirRecipe extends Recipe {
         isElective(resource),
         convertDischarge(resource.at("/hospitalization/dischargeDisposition")));
     for (JsonNode diagnosis : resource.path("diagnosis")) {
-      store.addLink(id, parseReference(diagnosis.path("condition")));
+      store.addLink(patient, id, parseReference(diagnosis.path("condition")));
     }
   }
 
@@ -203,10 +203,11 @@ public final class FhirRecipe extends Recipe {
     if (isVoid(resource)) {
       return;
     }
+    String patient = parseId(resource.path("subject"), "Patient");
     String visit = parseId(resource.path("encounter"), "Encounter");
     String reference = getText(resource, "/resourceType") + "/" + getText(resource, "/id");
     for (String code : listCodes(resource.path("code"))) {
-      store.addCode(visit, kind, code, reference);
+      store.addCode(patient, visit, kind, code, reference);
     }
   }
 

@@ -133,9 +133,9 @@ public final class OmopRecipe extends Recipe {
         store,
         domain + "_occurrence",
         List.of("visit_occurrence_id", domain + "_source_value"),
-        (_, cells) ->
+        (patient, cells) ->
             store.addCode(
-                parseInteger(cells.get(0), "visit_occurrence_id"), kind, cells.get(1), null));
+                patient, parseInteger(cells.get(0), "visit_occurrence_id"), kind, cells.get(1), null));
   }
 
   /** An element of {@code columns} may list a column's names in both versions, with a bar. */

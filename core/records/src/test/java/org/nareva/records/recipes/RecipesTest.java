@@ -106,6 +106,19 @@ public class RecipesTest {
     assertThat(messages).singleElement().asString().endsWith(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      textBlock =
+          """
+          omop/condition_occurrence.csv ~ 2,11,X99
+          fhir/Condition.ndjson ~ {"resourceType":"Condition","id":"x","subject":{"reference":"Patient/2"},"encounter":{"reference":"Encounter/11"},"code":{"coding":[{"code":"X99"}]}}
+          """)
+  void ignoresACodeThatNamesAnotherPatientsVisit(String file, String line) throws IOException {
+    Files.writeString(directory.resolve(file), line + "\n", StandardOpenOption.APPEND);
+    assertThat(deriveRows(createRecipe(file), messages)).isEqualTo(EXPECTED_ROWS);
+  }
+
   @Test
   void followsMergedPatientsAndLinkedDiagnoses() throws IOException {
     editFile(
@@ -118,7 +131,7 @@ public class RecipesTest {
         """
         {"resourceType":"Patient","id":"old","link":[{"type":"replaced-by","other":{"reference":"Patient/1"}}]}
         {"resourceType":"Encounter","id":"34","status":"cancelled","class":{"code":"IMP"},"subject":{"reference":"Patient/3"},"period":{"start":"2024-04-25"}}
-        {"resourceType":"Condition","id":"x","verificationStatus":{"coding":[{"code":"refuted"}]},"encounter":{"reference":"Encounter/31"},"code":{"coding":[{"code":"I10"}]}}
+        {"resourceType":"Condition","id":"x","subject":{"reference":"Patient/3"},"verificationStatus":{"coding":[{"code":"refuted"}]},"encounter":{"reference":"Encounter/31"},"code":{"coding":[{"code":"I10"}]}}
         {"resourceType":"Observation","id":"y"}
         """,
         StandardOpenOption.APPEND);
