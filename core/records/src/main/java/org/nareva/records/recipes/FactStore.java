@@ -140,7 +140,12 @@ final class FactStore implements Closeable {
       throws IOException {
     if (!code.isEmpty()) {
       insertRow(
-          "code", patient, visit, kind.name(), CODE_SEPARATORS.matcher(code).replaceAll("_"), resource);
+          "code",
+          patient,
+          visit,
+          kind.name(),
+          CODE_SEPARATORS.matcher(code).replaceAll("_"),
+          resource);
     }
   }
 

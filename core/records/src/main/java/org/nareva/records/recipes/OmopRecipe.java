@@ -135,7 +135,11 @@ public final class OmopRecipe extends Recipe {
         List.of("visit_occurrence_id", domain + "_source_value"),
         (patient, cells) ->
             store.addCode(
-                patient, parseInteger(cells.get(0), "visit_occurrence_id"), kind, cells.get(1), null));
+                patient,
+                parseInteger(cells.get(0), "visit_occurrence_id"),
+                kind,
+                cells.get(1),
+                null));
   }
 
   /** An element of {@code columns} may list a column's names in both versions, with a bar. */
