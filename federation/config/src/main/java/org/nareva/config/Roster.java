@@ -27,6 +27,7 @@ import org.nareva.protocol.v1.Revocation;
 import org.nareva.protocol.v1.RosterDocument;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.StandbyList;
+import org.nareva.records.RecordSchema;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -237,11 +238,27 @@ public final class Roster {
           "the task's dimension is %d, but the nodes' heaps allow %d",
           settings.dimension(),
           limit);
+      requireRosterPatientId();
       settings.requireCalibration(sizeClasses);
       return Optional.empty();
     } catch (ConfigException e) {
       return Optional.of(String.valueOf(e.getMessage()));
     }
+  }
+
+  /** With another column, such as a visit's id, a release would not bound a patient's effect. */
+  private void requireRosterPatientId() {
+    RecordSchema own = settings.records();
+    if (settings.unit() != PrivacyUnit.PATIENT || own == null) {
+      return;
+    }
+    RecordSchema shared = base.settings.records();
+    String expected = shared == null ? null : shared.patientId();
+    ConfigException.require(
+        expected != null && expected.equals(own.patientId()),
+        "the task's records.patient_id is \"%s\", but the roster's is %s",
+        String.valueOf(own.patientId()),
+        expected == null ? "not set" : "\"" + expected + "\"");
   }
 
   private void validate() {

@@ -5,23 +5,29 @@ import static org.nareva.documents.testing.TestFederation.assertRefused;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.config.EnrolmentRequest;
 import org.nareva.config.FederationDirectory;
+import org.nareva.config.FederationFile;
+import org.nareva.config.NodeConfig;
 import org.nareva.config.NodeDirectory;
+import org.nareva.config.Provisioner;
 import org.nareva.config.RootKey;
 import org.nareva.config.Roster;
 import org.nareva.config.RosterDraft;
 import org.nareva.config.Schedule;
 import org.nareva.config.Settings;
 import org.nareva.config.Task;
+import org.nareva.config.TaskFile;
 import org.nareva.config.TaskKind;
 import org.nareva.documents.testing.TestFederation;
 import org.nareva.privacy.Budget;
@@ -121,6 +127,20 @@ class TaskDocumentsTest {
   }
 
   @Test
+  void taskCannotRedefineWhatAPatientIs(@TempDir Path scratch) throws IOException {
+    String records = "records = { label = 'died', numeric = ['age'], patient_id = '%s' }";
+    NodeConfig operator = createPatientUnitOperator(scratch, "csv", records.formatted("mrn"));
+    NodeConfig withoutRecords = createPatientUnitOperator(scratch, "synthetic", "");
+
+    assertThat(findConflict(scratch, operator, records.formatted("mrn"))).isEmpty();
+    assertThat(findConflict(scratch, withoutRecords, "")).isEmpty();
+    assertThat(findConflict(scratch, operator, records.formatted("visit_id")))
+        .contains("the task's records.patient_id is \"visit_id\", but the roster's is \"mrn\"");
+    assertThat(findConflict(scratch, withoutRecords, records.formatted("visit_id")))
+        .contains("the task's records.patient_id is \"visit_id\", but the roster's is not set");
+  }
+
+  @Test
   void recordCannotTakeAnotherPositionOrAnotherTasksModel() {
     List<ByteString> records = new ArrayList<>(List.of(BASE.toByteString()));
     var addition =
@@ -148,6 +168,39 @@ class TaskDocumentsTest {
             next.toBuilder().setOrigin(Version.Origin.REPUBLISHED).setRepublishedVersion(2))) {
       assertThat(index.isExtendedBy(forged.build())).as("%s", forged).isFalse();
     }
+  }
+
+  private static NodeConfig createPatientUnitOperator(Path scratch, String name, String records)
+      throws IOException {
+    String text =
+        """
+        name = "test"
+        privacy = { unit = "patient", planned_rounds = 4, share = 0.5 }
+        model.dimension = 2000
+        regions = [{ id = "north", sites = [%s] }]
+        %s
+        """
+            .formatted((records.isEmpty() ? "{}," : "{ csv = 'records.csv' },").repeat(8), records);
+    Files.writeString(scratch.resolve("records.csv"), "mrn,age,died\n1,70,0\n");
+    Path file = Files.writeString(scratch.resolve(name + ".toml"), text);
+    return Provisioner.create(FederationFile.load(file), scratch.resolve(name)).loadOperator();
+  }
+
+  private static Optional<String> findConflict(Path scratch, NodeConfig operator, String records)
+      throws IOException {
+    Path file =
+        Files.writeString(
+            scratch.resolve("task.toml"),
+            "privacy = { share = 0.5, planned_rounds = 4 }\nmodel.dimension = 2000\n" + records);
+    Task task =
+        Task.sign(
+            operator,
+            "study",
+            TaskKind.TRAINING,
+            TaskFile.load(file, operator.getRoster(), "study").settings(),
+            JsonMapper.shared().createObjectNode(),
+            FIRST_ROUND);
+    return operator.getRoster().selectTask(task.signed()).findTaskConflict();
   }
 
   /** The task has two rounds, a tenth of the cap, and asks for a floor of 1. */
