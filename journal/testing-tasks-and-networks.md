@@ -28,3 +28,8 @@ Not changed: a task's dimension defaults to 4,000,000 even where `task add` must
 ## Recipes
 
 Ten invented patients covered days 30 and 31, transfers, a nested visit, an elective stay, dated and undated deaths, the 365-day limit and the export's last 30 days. OMOP and FHIR gave identical files, with the page's labels.
+
+## The page's network
+
+It ran unchanged at 8 sites of 4,000 generated patients, whose risk depends on `ward`, `age` and `ph`. Both audits passed, but the held-out AUC was 0.47 after 6 rounds and 0.48 after 20, from 0.24 with the random initial weights.
+In the 6 rounds, the two numeric weights moved by 0.025 in the right direction, and needed about 0.8. So Adam's default rate seems too low for a single linear layer. This is a known issue; no other rate or head was tried.
