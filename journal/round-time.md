@@ -161,7 +161,7 @@ Next, in order:
 
 ## The main job on one machine, against 0.4.3
 
-`9fdd8c85` and `50c8c4a3` ran the first 2 rounds of `main.json` alternately on an idle 32-core machine. [performance.md](../docs/performance.md#on-one-machine) has the totals, whose ranges overlap.
+`9fdd8c85` and `50c8c4a3` ran the first 2 rounds of `main.json` alternately on an idle 32-core machine. [performance.md](earlier-figures.md#on-one-machine) has the totals, whose ranges overlap.
 
 | Over 6 rounds | 0.4.3 | `9fdd8c85` |
 | --- | --- | --- |
