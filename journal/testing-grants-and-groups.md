@@ -1,6 +1,6 @@
 # Testing grants, changes of the voters and tasks
 
-A model tester who wrote none of this code ran the real programs against [P1 to P9](../docs/design/promises.md), on a shared 32-core machine with a load of 25 to 70. Each run was made once.
+A model tester who wrote none of this code ran the real programs against [P1 to P9](../docs/design/promises.md), on a shared 32-core machine with a load of 25 to 140. Each run was made once.
 Build A is `add4f15c`, B is `2e80e322` merged with `a7f90a5a`, and C is `6091623b`.
 
 ## The independent checker
@@ -10,6 +10,8 @@ Build A is `add4f15c`, B is `2e80e322` merged with `a7f90a5a`, and C is `6091623
 | Scenario | Build | Result |
 | --- | --- | --- |
 | `standbys_and_faults --seed 31 --duration-s 210` | A | Passed: 52 versions, 1,438 contributions, 23,831 reads, 7 regional outages and 11 other faults. No round was refused. |
+| `majorities --seed 32 --duration-s 1` | B | Passed: 21 versions, with a national majority on old disks. Two rounds were refused for too few key holders, in a run that restarts every server. |
+| `grants --seed 33 --duration-s 1` | C | Passed: 17 versions, and no payment from 2 s into any of its 6 outages. One round was refused for too few key holders, in a run that kills 3 of them. |
 
 ## Grants
 
@@ -38,4 +40,4 @@ In each change, both leaders were killed after a step, and started again 8 s lat
   Training was not affected. The announcement now ends with the next opening.
 - A wrong guess: rounds slowed from 2 to 12 s after the growth. The script had started the new replicas without the optimizing compiler, which the SIMD loops need.
 
-Not run: a disk lost during a change of the voters, the slow links, and the history checker with several tasks or a changing group, for which it has no scenario.
+Not run: `restores` and `key_holders`, so no replica's disk was emptied; regional outages at the steps that seed 31 did not draw (it drew only the spec and the summary's delivery); a disk lost during a change of the voters, the slow links, and the history checker with several tasks or a changing group, for which it has no scenario.
