@@ -56,6 +56,30 @@ and has 0.672 and 0.93 in one simulation of the example's split. So the defaults
 
 The aim of 0.005 below pooled is missed by about 0.003. With a tenth of the noise the tuning split gains only 0.003, so 18 steps limit it too; 100 rounds gave no gain. They also do not learn `u_shaped`, where the built-in model has 0.708, nor all of `heavy_tails`, where it has 0.704.
 
+## Shallow networks
+
+**Problem.** The reference page's network, with one linear layer, had [an AUC of 0.48](testing-tasks-and-networks.md#the-pages-network) in a real federation.
+The schedule moves a weight by at most about 0.15 in 18 steps, and by 0.05 with 34 inputs, while the numeric weights needed 0.8. The perceptron's later layers amplify such a change; one layer keeps mostly its random initial weights.
+Noise is not the cause: with almost none, the AUC rose only from 0.626 to 0.630.
+
+**Fix.** `save_network` sets a constant rate of 0.2 for one trainable matrix and 0.03 for two, and 0.01 for their embeddings and biases. Deeper networks keep the schedule: the model files of the example's perceptron and transformer are byte-identical. Two simulations of the perceptron on the example's split gave 0.671 and 0.672 again.
+
+**Method.** The second simulation, with the package at `9ae82d52` and with this fix. Heads have PyTorch's default initialization and ReLU. The generated table has a ward and two numbers, and its true risk has an AUC of 0.778 and a log loss of 0.364.
+It has 32,000 patients, or 4,000 with an eighth of the noise. Diabetes 130 is the tuning split, with 20,000 hashed codes. Ranges are of 2 to 4 seeds. Each Diabetes figure is one run. No real federation ran with the fix.
+
+| Head | Generated: AUC, log loss before | After | Diabetes 130: AUC before | After |
+| --- | --- | --- | --- | --- |
+| Linear | 0.473 to 0.626, 0.42 to 0.44 | 0.776 to 0.778, 0.37 | 0.643 | 0.652 |
+| One hidden layer of 8 units; 16 for Diabetes | 0.734 to 0.763, 0.40 to 0.42 | 0.777, 0.37 | 0.653 | 0.655 |
+| One hidden layer of 128 units | 0.773, 0.40 | 0.777 to 0.778, 0.37 | 0.650 | 0.658 |
+
+The linear head has 0.729 after 6 rounds, and 0.778 after 100, where the schedule had 0.669.
+
+**Options.** For the linear head, rates of 0.1, 0.2 and 0.4 gave log losses of 0.384, 0.369 and 0.365, but in 100 rounds 0.4 gave a mean risk of 0.84 times the rate, and 0.2 gave 0.90.
+With the bias at 0.2 too, 100 rounds of 4,000 patients with the full noise gave risks of 0.71 to 1.11; with the bias at 0.01 they are 0.87 to 0.97. A decaying rate might remove the rest, but a plan's `learning_rate` is constant, and its factors are at most 1.
+
+**Limit.** The number of matrices only approximates the amplification. Two hidden layers of 8 units keep the schedule, and reach 0.712 to 0.767 with risks of 0.87 to 1.11. A rate of 0.03 gave them 0.776 in one run, but was not tried on deeper networks.
+
 ## Where the plan is stored
 
 The optimizer is in the model's metadata, not in the roster. It then changes with `model publish`, the weights' hash covers it, and the server stays ignorant of what a statistic means. Statistics are tensors, so a reader needs only the weights.

@@ -32,4 +32,4 @@ Ten invented patients covered days 30 and 31, transfers, a nested visit, an elec
 ## The page's network
 
 It ran unchanged at 8 sites of 4,000 generated patients, whose risk depends on `ward`, `age` and `ph`. Both audits passed, but the held-out AUC was 0.47 after 6 rounds and 0.48 after 20, from 0.24 with the random initial weights.
-In the 6 rounds, the two numeric weights moved by 0.025 in the right direction, and needed about 0.8. So Adam's default rate seems too low for a single linear layer. This is a known issue; no other rate or head was tried.
+In the 6 rounds, the two numeric weights moved by 0.025 in the right direction, and needed about 0.8. So Adam's default rate seems too low for a single linear layer. A simulation confirmed that, and [the default changed](neural-defaults.md#shallow-networks).

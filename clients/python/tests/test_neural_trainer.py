@@ -98,7 +98,8 @@ def test_saves_adam_and_freezes_no_statistic(site):
     assert json.loads(metadata["frozen_tensors"]) == ["offset"]
     assert json.loads(metadata["run_plan"]) == {
         "optimizer": "adam",
-        "rate_factors": {},
+        "learning_rate": 0.2,
+        "rate_factors": pytest.approx({"embedding.weight": 0.05, "output.bias": 0.05}),
         "statistics_phases": 2,
         "statistics": {
             "embedding.code_counts": [0, 0],
@@ -113,8 +114,10 @@ def test_saves_adam_and_freezes_no_statistic(site):
 def test_lowers_the_rate_of_wide_layers_but_not_of_embeddings(site):
     layers = [torch.nn.Embedding(9, 48), *(torch.nn.Linear(48, 9) for _ in range(3))]
     layers[1].weight, layers[2].weight = layers[0].weight, layers[3].weight
-    neural.save_network(torch.nn.ModuleDict(zip("dcba", layers, strict=True)), site.model)
-    assert json.loads(site.read_metadata()["run_plan"])["rate_factors"] == {"a.weight": 0.25}
+    network = torch.nn.ModuleDict(zip("dcba", layers, strict=True))
+    neural.save_network(network, site.model, optimizer=nareva.Adam(learning_rate=0.001))
+    plan = json.loads(site.read_metadata()["run_plan"])
+    assert (plan["learning_rate"], plan["rate_factors"]) == (0.001, {"a.weight": 0.25})
 
 
 def test_statistics_standardize_numbers_in_any_unit_and_scale_codes_by_frequency(site):

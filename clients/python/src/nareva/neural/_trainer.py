@@ -46,6 +46,11 @@ _LAST_CLIP_FACTOR = 7.0
 _CLIP_FACTOR_EXPONENT = 4
 # Adam moves all of a unit's weights at once, so their rate falls with their number above this one.
 _FULL_RATE_INPUT_COUNT = 12
+# The server's default schedule moves a weight by about 0.15 in 20 rounds, which suffices only if
+# later layers amplify it. These constant rates replace it, by the number of trainable matrices.
+_SHALLOW_MATRIX_RATES = {1: 0.2, 2: 0.03}
+# Embeddings and biases keep about that schedule's mean rate. A higher one miscalibrates long runs.
+_SHALLOW_BASE_RATE = 0.01
 
 
 class Training(NamedTuple):
@@ -71,7 +76,7 @@ def save_network(
     state[_NORM_COUNTS] = torch.zeros(_NORM_BIN_COUNT)
     frozen = [name for name, tensor in state.items() if not getattr(tensor, "requires_grad", True)]
     if isinstance(optimizer, Adam) and optimizer.rate_factors is None:
-        optimizer = dataclasses.replace(optimizer, rate_factors=_compute_rate_factors(network))
+        optimizer = _select_rates(network, optimizer)
     save_weights(
         state,
         path,
@@ -141,17 +146,34 @@ def sum_contributions(
     return sums
 
 
-def _compute_rate_factors(network: torch.nn.Module) -> dict[str, float]:
+def _select_rates(network: torch.nn.Module, optimizer: Adam) -> Adam:
+    """Return optimizer with rate_factors, and for a shallow network a default learning_rate."""
     embedding_types = CodeEmbedding | torch.nn.Embedding | torch.nn.EmbeddingBag
-    seen_ids = {id(each.weight) for each in network.modules() if isinstance(each, embedding_types)}
-    factors = {}
+    table_ids = {id(each.weight) for each in network.modules() if isinstance(each, embedding_types)}
     # Tied parameters are stored under the first of their names.
-    for name, parameter in sorted(network.named_parameters(remove_duplicate=False)):
-        input_count = parameter.shape[1:].numel()
-        if id(parameter) not in seen_ids and input_count > _FULL_RATE_INPUT_COUNT:
-            factors[name] = _FULL_RATE_INPUT_COUNT / input_count
-        seen_ids.add(id(parameter))
-    return factors
+    first_names: dict[int, str] = {}
+    parameters = {
+        name: each
+        for name, each in sorted(network.named_parameters(remove_duplicate=False))
+        if each.requires_grad and first_names.setdefault(id(each), name) == name
+    }
+    input_counts = {
+        name: each.shape[1:].numel()
+        for name, each in parameters.items()
+        if each.ndim > 1 and id(each) not in table_ids
+    }
+    factors = {
+        name: _FULL_RATE_INPUT_COUNT / count
+        for name, count in input_counts.items()
+        if count > _FULL_RATE_INPUT_COUNT
+    }
+    rate = optimizer.learning_rate
+    if rate is None and len(input_counts) in _SHALLOW_MATRIX_RATES:
+        rate = _SHALLOW_MATRIX_RATES[len(input_counts)]
+        factors |= {
+            name: _SHALLOW_BASE_RATE / rate for name in parameters if name not in input_counts
+        }
+    return dataclasses.replace(optimizer, learning_rate=rate, rate_factors=factors)
 
 
 def _is_integer(value: Any) -> bool:
