@@ -37,3 +37,22 @@ gRPC keeps a finished call's unread messages until they are requested, and a can
 | `CalibrationForecastTest`, from 36 to 48 sites | Follows the product, which now warns below about 43 sites. Nothing pinned the new side of the limit, so the test also requires the warning at 40. |
 | The bound on an assumed spend in `SpendRecoveryTest` | One release looser than necessary, for every site once any doubt had an empty round. With `runOneRound` the bound is exact again. |
 | The discard in `OldDiskTest` | Sound. It restores the premise that the third replica lacks the entry, and no assertion changed. |
+
+## Runs
+
+All shared 32 cores with other work, at load averages of 15 to over 700. "Delays" is `nareva.test.maxDelayMillis`.
+
+| Commit | Tests | Delays | Failures |
+| --- | --- | --- | --- |
+| `3dfdb2ab`, `76f4b07f` | `cli`, once each | | None |
+| `76f4b07f` | `cli` | | `EnrolmentTest`: the replaced key holders. The class was stopped. |
+| `bc16441b` | `cli` | 300 | `KeyHolderCheckpointTest` |
+| `ca2ebead`, `95bf2678` | The other modules but `bench` and `experiments` | | None |
+| `c95a6092` | `cli`, stopped before `StoredFormatsTest` ended | 300 | None |
+| `014925b6` | `cli` | | 2 in `NationalRenewalTest`, a regression of `model approve` and no race |
+| `95bf2678` | `cli` | 150 | 2 in `StalledConnectionTest`, 1 in `FailingWorkTest` |
+| `81bd623a` | `cli` | | None of 481 |
+
+Four of these eight runs of `cli` failed, and three of them showed a new race, so others probably remain. The delays also slow a replica's replay of its log: at 300 ms, a test of `EnrolmentTest` took 132 s, so higher values cause timeouts.
+
+**Open.** In the failure of `FailingWorkTest`, round 1 waited 60 s for its spec. From the code, a region that withdraws after the opening of round 1 is awaited for the whole check-in window.
