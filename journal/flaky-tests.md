@@ -14,6 +14,7 @@
 | `refusesVersionWithoutNationalMajority` got another message | In the product: an attempt that the client had aborted for a change of leader replaced the real cause. | It is treated like the client's own timeout. |
 | Two tests of `StalledConnectionTest` counted 2 connections | The new link probe dials the leader at a random time of a long transfer. | They count the connections that carry the transfer's service. |
 | `regionThatCannotStoreTheModel…` counted 27 sites, with random delays | A standby adopted the failing region, so the test needed two rounds within 6 s. | It has no standbys. |
+| `revocationIsInForceAtOnceAndCostsNoRound` timed out in a run of `.ci/run` | Its region awaits the revoked site for `site_timeout`, which equalled the test's timeout. Every run took about 122 s, with a margin of about a second. | That case has a `site_timeout` of 20 s. A list of the tests by duration shows such cases. |
 | None yet | Five classes took a masked release for a paid one, although the grant lies between. | They wait for the ledgers' commits. |
 | None yet | `FaultySiteTest` counted rounds itself, but a round without the suspended site can pass between two views. | It takes the round from the view. |
 | None yet | `RestoreTest` raced with the repair of the files that it had deleted. | Downloads are blocked. |
@@ -55,4 +56,5 @@ All shared 32 cores with other work, at load averages of 15 to over 700. "Delays
 
 Four of these eight runs of `cli` failed, and three of them showed a new race, so others probably remain. The delays also slow a replica's replay of its log: at 300 ms, a test of `EnrolmentTest` took 132 s, so higher values cause timeouts.
 
-**Open.** In the failure of `FailingWorkTest`, round 1 waited 60 s for its spec. From the code, a region that withdraws after the opening of round 1 is awaited for the whole check-in window.
+**Open.** `pauseIsConfirmedOnlyOnceItSurvivesARestore` and one case of `onlyTheRootReseeds…` each wait 2 minutes for the deadline of a round without sites, well within their command's timeout.
+ In the failure of `FailingWorkTest`, round 1 waited 60 s for its spec. From the code, a region that withdraws after the opening of round 1 is awaited for the whole check-in window.

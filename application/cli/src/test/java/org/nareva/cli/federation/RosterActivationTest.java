@@ -101,7 +101,8 @@ class RosterActivationTest {
   @ParameterizedTest
   @ValueSource(strings = {SITE_ID, "keyholder-6", "national-leader"})
   void revocationIsInForceAtOnceAndCostsNoRound(String target) throws Exception {
-    startPaidRound(3);
+    // The region awaits a revoked site like a silent one, which must end long before TIMEOUT.
+    startPaidRound(3, target.equals(SITE_ID) ? Duration.ofSeconds(20) : TIMEOUT);
     String id =
         target.equals("national-leader")
             ? federation.awaitLeaderStatus(_ -> true).getNodeId()
@@ -246,7 +247,14 @@ class RosterActivationTest {
   }
 
   private void startPaidRound(int replicaCount) throws Exception {
-    federation = new InProcessFederation(path, List.of(9), replicaCount, 1);
+    startPaidRound(replicaCount, TIMEOUT);
+  }
+
+  private void startPaidRound(int replicaCount, Duration siteTimeout) throws Exception {
+    var schedule = new Schedule(Duration.ZERO, TIMEOUT, TIMEOUT, TIMEOUT, siteTimeout, 1, true);
+    Settings settings = Settings.create(InProcessFederation.DIMENSION, new Budget(8, 1e-6, 1), 8, schedule);
+    var plan = FederationFile.createLocal(settings, List.of(9), replicaCount, replicaCount);
+    federation = new InProcessFederation(Provisioner.create(plan, path.resolve("federation")));
     firstRoster = Files.copy(federation.directory.getRosterFile(), path.resolve("roster-1"));
     federation.isMethodBlocked = "Upload"::equals;
     federation.startNodes();
