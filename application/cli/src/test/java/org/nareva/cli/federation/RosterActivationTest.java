@@ -252,7 +252,8 @@ class RosterActivationTest {
 
   private void startPaidRound(int replicaCount, Duration siteTimeout) throws Exception {
     var schedule = new Schedule(Duration.ZERO, TIMEOUT, TIMEOUT, TIMEOUT, siteTimeout, 1, true);
-    Settings settings = Settings.create(InProcessFederation.DIMENSION, new Budget(8, 1e-6, 1), 8, schedule);
+    Settings settings =
+        Settings.create(InProcessFederation.DIMENSION, new Budget(8, 1e-6, 1), 8, schedule);
     var plan = FederationFile.createLocal(settings, List.of(9), replicaCount, replicaCount);
     federation = new InProcessFederation(Provisioner.create(plan, path.resolve("federation")));
     firstRoster = Files.copy(federation.directory.getRosterFile(), path.resolve("roster-1"));
