@@ -86,3 +86,15 @@ So one commit's worst round varies from 11 to 20 s between sets of machines, and
 ## `transformer.json` again
 
 With 6 cores for each regional host and 3 for each site host, does a round meet 200 s, and does its history pass?
+
+At `95bf2678` the history passed, with 5,417 of 5,418 eligible contributions, but the rounds missed 200 s. The 798 cores were held for 20 minutes.
+
+| Round | Last download, release and seal, s | Last summary; read, s |
+| --- | --- | --- |
+| 1 | 3, 43, 172 | 237; 248 |
+| 2 | 52, 81, 222 | 229; 234 |
+| 3, with a national failover | 52, 97, 229 | 233; 238 |
+
+In round 1 most regions waited for a straggler, and so sealed together: their summaries then took 65 s to enter the national tier.
+Shortening the period from 300 to 240 s was a mistake. Each later round opened within 8 s of the previous version, so every site fetched and applied its delta inside the round.
+A contribution cost its site 5.6 CPU seconds, and its region 5.1.

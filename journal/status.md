@@ -15,7 +15,7 @@ Format 5 (0.5.0) is in progress. Built and tested independently: the mechanisms 
 | Throughput at four times the capacity | 80% of the peak | 43 to 64% in round 1, and 72 to 92% in round 3 |
 | CPU for a contribution: [region](regional-cost.md); [site](sites-in-one-process.md) | 90; 120 ms | 110 ms under load; 167 to 173 ms, before the keystream was halved |
 | [110M values](seal-to-reader.md), a new machine's first round; its seal to a reader | 8; 2.5 s | 10.3; 5.5 s. Every later round meets both. |
-| `transformer.json` | 200 s | TRANSFORMER_FIGURE |
+| `transformer.json` | 200 s | 248, 234, 238 s, with a period that put the downloads inside rounds 2 and 3 |
 | `all-hospitals.json` | 15 s | 21.6, 30.1, 20.7 s |
 | [A slow link](slow-uplinks-and-leadership.md) moves the leadership | 10 s | 8 to 16 s. Under load, regions move to standbys instead. |
 | [A third of all sites return](returning-sites.md) | 20% longer | 4.2 s against 2.7 and 3.3, in one run under load |
@@ -35,7 +35,7 @@ Format 5 (0.5.0) is in progress. Built and tested independently: the mechanisms 
 2. `nareva query` and evaluation on request, as one-round tasks. Add a constant to `TaskKind`; the compiler then names the two switches, `SiteNode.createTrainer` and `ServerStep.apply`. `TaskAddition.addTask` submits one.
    `Training` needs an interface for `PatientTrainer`, `TaskRule.findUnlistedColumn` must list a query's columns, and `ServerStep.producesDelta` must depend on the kind. Then recalibration of own models from a file of scores.
 3. The main job on one machine: round 2's last release comes at 32 to 37 s, and round 1's at 20 to 22. Nobody knows why. National peak memory is 720 MiB, against 530 in 0.4.3.
-4. [National ingress by ranges](national-ingress.md) is designed, but not built. It is what `transformer.json` lacks, and part of what `all-hospitals.json` does. Shares still pass through the national leader.
+4. [National ingress by ranges](national-ingress.md) is designed, but not built. Today's ingress took 65 s of the first round of `transformer.json`, and limits `all-hospitals.json` too. Shares still pass through the national leader.
 5. Under overload, live regions can move to standbys, which discards their partial uploads.
 6. Tasks: a warm start loses the optimizer's precision, so a small share can make a model worse. The default dimension is 4,000,000 even where `task add` refuses it, and `task plan` accepts such a file.
    Version 0 of a task with `--from` is described as `public`. Neither `bench` nor the history checker knows tasks or changing groups.
