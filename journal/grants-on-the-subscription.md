@@ -69,3 +69,5 @@ A region now never shortens a grant, and the site checks on both sides of that t
 On 97 machines, one round of `main.json` sealed its largest region at 9.3 s, although the last receipt was at 7.7 s. A straggler had dropped out at about 4.5 s, and its timeout had
 grown by the paced interval of 1.5 s that it had announced. That margin is for a site that notices an outage only at its next heartbeat. One that uploads notices at once, so it now loses up to 1.5 s of it.
 Dropping the whole interval was rejected: with 8 s, a site whose upload waits for the region would look silent.
+
+**After the fixes,** three runs of `overload.json` at `880f5029` had every site and no violation: 83, 75 and 40 s; 62, 41 and 38 s; 51, 29 and 26 s. The machine's cores waited 558, 260 and 18 s for their host.

@@ -11,7 +11,7 @@ Format 5 (0.5.0) is in progress. Built and tested independently: the mechanisms 
 | --- | --- | --- |
 | `main.json` on one machine | A third of 0.4.3's worst round, half of its CPU | 0.61 and 0.57 |
 | `main.json` and `main-degraded.json` on 97 hosts | 9 and 12 s | Worst rounds of 11.3, 11.5 and 19.7 s; 19.8 s |
-| `overload.json` | 30 s | 58 to 86 s in round 1, then 24 to 39 s |
+| `overload.json` | 30 s | 83, 62 and 51 s in round 1, then 26 to 75 s |
 | Throughput at four times the capacity | 80% of the peak | 43 to 64% in round 1, and 72 to 92% in round 3 |
 | CPU for a contribution: [region](regional-cost.md); [site](sites-in-one-process.md) | 90; 120 ms | 110 ms under load; 167 to 173 ms, before the keystream was halved |
 | [110M values](seal-to-reader.md), a new machine's first round; its seal to a reader | 8; 2.5 s | 10.3; 5.5 s. Every later round meets both. |
@@ -31,7 +31,7 @@ Format 5 (0.5.0) is in progress. Built and tested independently: the mechanisms 
 
 ## Do next
 
-1. **Run `overload.json` again.** Two of three runs each reported one payment 2.02 to 2.10 s after its grant (P9). [Two possible causes](grants-on-the-subscription.md) are fixed, and only a slice of 556 sites has run since.
+1. Watch P9 in `overload.json`. At `f6ee90f3`, two of three runs each reported one payment 2.02 to 2.10 s after its grant. [Two possible causes](grants-on-the-subscription.md) are fixed, and three runs of `880f5029` reported none.
 2. `nareva query` and evaluation on request, as one-round tasks. Add a constant to `TaskKind`; the compiler then names the two switches, `SiteNode.createTrainer` and `ServerStep.apply`. `TaskAddition.addTask` submits one.
    `Training` needs an interface for `PatientTrainer`, `TaskRule.findUnlistedColumn` must list a query's columns, and `ServerStep.producesDelta` must depend on the kind. Then recalibration of own models from a file of scores.
 3. The main job on one machine: round 2's last release comes at 32 to 37 s, and round 1's at 20 to 22. Nobody knows why. National peak memory is 720 MiB, against 530 in 0.4.3.
