@@ -56,3 +56,5 @@ This is from reading the code; only the first two rows were observed.
 | **A site's update or noise before masking** | **Nothing, if the values stayed small.** Stray words are uniform in 32 bits, so a range check or the norm check is almost certain to refuse them. But a lost write of `Keystream.fillInts` would leave a block with repeated or zero randomness, which no check and no audit can see. That copy has never failed in a test. |
 
 So an audit from version 0 finds every wrong model. It cannot prove that each past release had all its noise.
+
+The same 1,000 rounds passed again at `880f5029`, after the changes to the kernels and the compiler options, with four configurations running at a time.

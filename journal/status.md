@@ -47,7 +47,7 @@ Format 5 (0.5.0) is in progress. Built and tested independently: the mechanisms 
 Independent testers covered [grants and changing groups](testing-grants-and-groups.md) and [tasks, networks and recipes](testing-tasks-and-networks.md), where they fixed three privacy defects.
 Another [read the changed tests and the riskiest code](review-tasks-and-speed.md), and a fourth [the checkers' earlier changes](flaky-tests.md). [Real power loss](cluster-runs.md) broke no promise.
 
-On `880f5029`, after which only Markdown changed, `.ci/run` passed in 15 minutes. So did the demo, the history scenario `mixed`, and an upgrade of the example from 0.4.3 with its audit.
+On `880f5029`, after which only Markdown changed, `.ci/run` passed in 15 minutes, and again under heavy load on `d17a145c`. So did the 1,000 rounds of `bin/stress`, the demo, the history scenario `mixed`, and an upgrade of the example from 0.4.3 with its audit.
 The scenarios `restores`, `key_holders` and `standbys` passed on `dcd02f17`, which has the same Java sources but for one test.
 
 ## Not run
