@@ -32,6 +32,11 @@ public final class ClassArchive {
 
   private ClassArchive() {}
 
+  /** Creates the archive for a package, whose installed directory no node can write. */
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    createArchive(findPath(System.getProperty("java.class.path")).orElseThrow());
+  }
+
   /** Returns the JVM options that map the archive, or none if it does not exist. */
   static List<String> findOptions() {
     return findPath(System.getProperty("java.class.path"))
@@ -68,13 +73,15 @@ public final class ClassArchive {
   /** Returns nothing if {@code classPath} has a directory, which the JVM cannot archive. */
   static Optional<Path> findPath(String classPath) {
     List<String> entries = Splitter.on(File.pathSeparatorChar).splitToList(classPath);
-    var key = new StringBuilder(System.getProperty("java.home") + Runtime.version());
+    // The key has no directory, because the JVM accepts an archive that has moved with its jars.
+    long runtimeSize = new File(System.getProperty("java.home"), "lib/modules").length();
+    var key = new StringBuilder(Runtime.version() + " " + runtimeSize);
     for (String entry : entries) {
       var jar = new File(entry);
       if (!jar.isFile()) {
         return Optional.empty();
       }
-      key.append(List.of(entry, jar.length(), jar.lastModified()));
+      key.append(List.of(jar.getName(), jar.length(), jar.lastModified()));
     }
     String hash = Hashing.sha256().hashString(key, UTF_8).toString().substring(0, 16);
     return Optional.of(

@@ -15,6 +15,7 @@ import org.nareva.masking.Segment;
 import org.nareva.records.EncodedRecords;
 import org.nareva.tensors.SegmentPool;
 import org.nareva.transport.EventLoops;
+import picocli.CommandLine.ExitCode;
 
 /**
  * The JVM options of every node, whether {@code up}, {@code bench} or {@code bin/nareva} starts it.
@@ -80,7 +81,12 @@ public final class JvmCommand {
 
   /** Prints the options for {@code bin/nareva}, one on each line. */
   public static void main(String[] arguments) {
-    findOptions(arguments).forEach(System.out::println);
+    try {
+      findOptions(arguments).forEach(System.out::println);
+    } catch (IllegalStateException e) {
+      System.err.println("nareva: " + e.getMessage());
+      System.exit(ExitCode.USAGE);
+    }
   }
 
   /**
@@ -162,9 +168,8 @@ public final class JvmCommand {
     // Loading classes would otherwise cause full collections.
     options.add("-XX:MetaspaceSize=128m");
     // In a smaller heap, a round's segments and vectors start one marking after another.
-    options.add(role == Role.NATIONAL && dimension > Segment.LENGTH ? "-Xms256m" : "-Xms48m");
-    options.add("-Xmx" + heapSize / MIB + "m");
-    options.add("-XX:MaxDirectMemorySize=" + (1024 + 4 * nodeCount) + "m");
+    long initialHeapMib = role == Role.NATIONAL && dimension > Segment.LENGTH ? 256 : 48;
+    options.addAll(fitMemoryLimits(heapSize / MIB, nodeCount).createOptions(initialHeapMib));
     options.add("-D" + EventLoops.THREAD_COUNT_PROPERTY + "=" + eventLoopCount);
     // Netty's default is two arenas for each core, and short-lived threads end up using them all.
     options.add("-Dio.grpc.netty.shaded.io.netty.allocator.numDirectArenas=" + eventLoopCount);
@@ -185,6 +190,17 @@ public final class JvmCommand {
           case OPERATOR -> List.of();
         });
     return options;
+  }
+
+  private static MemoryLimits fitMemoryLimits(long heapMib, int nodeCount) {
+    long memoryMib = MemoryLimits.readMemoryMib();
+    MemoryLimits limits = new MemoryLimits(heapMib, 1024 + 4L * nodeCount).fitInto(memoryMib);
+    if (limits.heapMib() < heapMib) {
+      System.err.printf(
+          "nareva: %d MiB of memory allow a heap of %d MiB; the largest inputs need %d MiB%n",
+          memoryMib, limits.heapMib(), heapMib);
+    }
+    return limits;
   }
 
   private static List<String> createCollectorOptions(Role role, int nodeCount) {

@@ -33,6 +33,17 @@ class ClassArchiveTest {
   }
 
   @Test
+  void archiveKeepsItsNameWhenItsDirectoryMoves() throws IOException {
+    Path jar = Files.createFile(Files.createDirectory(directory.resolve("build")).resolve("a.jar"));
+    Path archive = ClassArchive.findPath(jar.toString()).orElseThrow();
+
+    Path installed = Files.move(directory.resolve("build"), directory.resolve("installed"));
+
+    assertThat(ClassArchive.findPath(installed.resolve("a.jar").toString()))
+        .contains(installed.resolve(archive.getFileName()));
+  }
+
+  @Test
   void classPathWithDirectoryHasNoArchive() throws IOException {
     Path jar = Files.createFile(directory.resolve("first.jar"));
 

@@ -37,10 +37,15 @@ final class ConfigFiles {
   static void requireEmpty(Path directory) throws IOException {
     if (Files.exists(directory)) {
       ConfigException.require(Files.isDirectory(directory), "%s is not a directory", directory);
-      try (Stream<Path> entries = Files.list(directory)) {
-        ConfigException.require(
-            entries.findAny().isEmpty(), "%s is not empty; name a new directory", directory);
-      }
+      ConfigException.require(
+          !hasEntries(directory), "%s is not empty; name a new directory", directory);
+    }
+  }
+
+  /** Ignores the directory that a new ext4 volume has. */
+  static boolean hasEntries(Path directory) throws IOException {
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries.anyMatch(entry -> !entry.endsWith("lost+found"));
     }
   }
 

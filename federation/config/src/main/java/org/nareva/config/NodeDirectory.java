@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.v1.CertifiedRosterFile;
 import org.nareva.protocol.v1.RosterSet;
 import tools.jackson.databind.node.ObjectNode;
@@ -66,12 +67,20 @@ public final class NodeDirectory {
   }
 
   /** Writes new keys, {@code node.toml} and a signing request into a new or empty directory. */
-  public static Path create(Path path, NodePlan node, ByteString rootPublicKey, Instant expiry)
+  public static Path create(
+      Path path,
+      @Nullable Path dataDirectory,
+      NodePlan node,
+      ByteString rootPublicKey,
+      Instant expiry)
       throws IOException {
     ConfigFiles.requireEmpty(path);
     Identity identity = Identity.generate(node.id(), expiry);
     Member member = node.createMember(identity);
     ObjectNode table = NodeToml.createTable(node, Path.of(ROSTER_FILE_NAME), rootPublicKey);
+    if (dataDirectory != null) {
+      table.put("data_directory", dataDirectory.toAbsolutePath().toString());
+    }
     Path requestFile = saveKeys(path, identity, member, rootPublicKey);
     if (node.role() == Role.KEY_HOLDER) {
       FirstStartMarker.writeMarker(path);
@@ -124,20 +133,14 @@ public final class NodeDirectory {
     // A policy file that was deleted, or left behind when the ledger moved here, must not be
     // replaced by limits that others chose.
     boolean hasRun =
-        Files.exists(dataDirectory) && (Files.exists(rosterFile) || hasEntries(dataDirectory));
+        Files.exists(dataDirectory)
+            && (Files.exists(rosterFile) || ConfigFiles.hasEntries(dataDirectory));
     if (self.role() == Role.SITE && Files.notExists(policyFile) && !hasRun) {
       var policy = SitePolicy.create(roster.getSettings(), /* trustsTrainerClipping= */ false);
       writer.write(policyFile, policy.toToml().getBytes(StandardCharsets.UTF_8));
     }
     writer.write(rosterFile, roster.toBytes().toByteArray());
     return roster;
-  }
-
-  private static boolean hasEntries(Path directory) throws IOException {
-    try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
-      // A new ext4 volume has this directory.
-      return Streams.stream(entries).anyMatch(entry -> !entry.endsWith("lost+found"));
-    }
   }
 
   public Path getRosterFile() {

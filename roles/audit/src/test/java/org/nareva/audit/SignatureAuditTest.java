@@ -328,6 +328,7 @@ class SignatureAuditTest extends AuditFixture {
     Path request =
         NodeDirectory.create(
             machine,
+            null,
             plan,
             RosterSigner.getRootPublicKey(federationDirectory),
             Instant.now().plus(Duration.ofDays(100)));

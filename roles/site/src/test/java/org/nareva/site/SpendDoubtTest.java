@@ -295,7 +295,8 @@ class SpendDoubtTest {
             .findAny()
             .orElseThrow();
     Path request =
-        NodeDirectory.create(directory.resolve("site"), ninthSite, root.getPublicKey(), expiry);
+        NodeDirectory.create(
+            directory.resolve("site"), null, ninthSite, root.getPublicKey(), expiry);
     var removal = new RosterDraft(root, site.federation.nodes.getRosterFile());
     removal.addMember(EnrolmentRequest.read(request));
     removal.setOrganization(ninthSite.id(), "ninth");

@@ -66,7 +66,7 @@ public final class BackupRepository {
    */
   public static BackupRepository openOrCreate(Path directory, String owner) throws IOException {
     DurableFiles.createDirectories(directory);
-    if (listNames(directory).stream().allMatch(BackupRepository::isTemporary)) {
+    if (DurableFiles.listNames(directory).stream().allMatch(BackupRepository::isTemporary)) {
       DurableFiles.write(
           directory.resolve(FORMAT_FILE_NAME),
           formatMarker(owner).getBytes(StandardCharsets.UTF_8));
@@ -98,7 +98,9 @@ public final class BackupRepository {
 
   /** Returns the snapshots' names in ascending order. */
   public List<String> listSnapshots() throws IOException {
-    return listNames(snapshotDirectory).stream().filter(name -> !name.startsWith(".")).toList();
+    return DurableFiles.listNames(snapshotDirectory).stream()
+        .filter(name -> !name.startsWith("."))
+        .toList();
   }
 
   /** The first line identifies the rest of the file. */
@@ -153,7 +155,7 @@ public final class BackupRepository {
       DurableFiles.deleteRecursively(snapshotDirectory.resolve(name));
     }
     for (Path directory : List.of(objectDirectory, duplicateDirectory)) {
-      for (String name : listNames(directory)) {
+      for (String name : DurableFiles.listNames(directory)) {
         if (!usedNames.contains(name)) {
           Files.delete(directory.resolve(name));
           intactCopies.remove(directory.resolve(name));
@@ -292,16 +294,5 @@ public final class BackupRepository {
       }
     }
     return BlobId.of(digest.digest(), size);
-  }
-
-  /** Omits the directory that a mount point always has. */
-  public static List<String> listNames(Path directory) throws IOException {
-    try (Stream<Path> entries = Files.list(directory)) {
-      return entries
-          .map(entry -> entry.getFileName().toString())
-          .filter(name -> !name.equals("lost+found"))
-          .sorted()
-          .toList();
-    }
   }
 }

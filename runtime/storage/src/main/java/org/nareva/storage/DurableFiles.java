@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -131,11 +132,30 @@ public final class DurableFiles {
 
   /** Fsyncs every file and directory under {@code root}, for files that a library has written. */
   public static void syncRecursively(Path root) throws IOException {
-    try (Stream<Path> paths = Files.walk(root)) {
-      for (Path path : paths.filter(each -> !Files.isSymbolicLink(each)).toList()) {
-        syncDirectory(path);
+    if (Files.isDirectory(root, LinkOption.NOFOLLOW_LINKS)) {
+      for (String name : listNames(root)) {
+        syncRecursively(root.resolve(name));
       }
     }
+    if (!Files.isSymbolicLink(root)) {
+      syncDirectory(root);
+    }
+  }
+
+  /** Returns the sorted names of the entries, except for {@link #isLostAndFound}. */
+  public static List<String> listNames(Path directory) throws IOException {
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries
+          .filter(entry -> !isLostAndFound(entry))
+          .map(entry -> entry.getFileName().toString())
+          .sorted()
+          .toList();
+    }
+  }
+
+  /** Every ext4 volume has this directory, and only root can read it. */
+  public static boolean isLostAndFound(Path path) {
+    return path.endsWith("lost+found");
   }
 
   /** Fsyncs a newly created file or directory tree, and its entry in the parent directory. */

@@ -316,7 +316,7 @@ public final class ReplicaBackup {
     Map<String, BlobId> payloads = new HashMap<>();
     Path directory = dataDirectory.resolve(PAYLOAD_PREFIX);
     for (String name :
-        Files.notExists(directory) ? List.<String>of() : BackupRepository.listNames(directory)) {
+        Files.notExists(directory) ? List.<String>of() : DurableFiles.listNames(directory)) {
       BlobId.parseFileName(name).ifPresent(id -> payloads.put(getPayloadPath(id), id));
     }
     payloads.values().removeAll(damagedIds);

@@ -119,7 +119,7 @@ final class RestoreCommand implements Callable<Integer> {
   private static void requireNoData(NodeConfig config) throws IOException {
     boolean isSite = config.getSelf().role() == Role.SITE;
     List<String> names =
-        BackupRepository.listNames(config.getDataDirectory()).stream()
+        DurableFiles.listNames(config.getDataDirectory()).stream()
             .filter(
                 name ->
                     isSite
@@ -157,7 +157,7 @@ final class RestoreCommand implements Callable<Integer> {
       }
       // Until it has its log, a replica counts as one with an empty disk.
       Comparator<String> logLast = Comparator.comparing("raft"::equals);
-      for (String entry : BackupRepository.listNames(staging).stream().sorted(logLast).toList()) {
+      for (String entry : DurableFiles.listNames(staging).stream().sorted(logLast).toList()) {
         DurableFiles.move(staging.resolve(entry), data.resolve(entry));
       }
       return extraction;

@@ -1,5 +1,6 @@
 package org.nareva.cli.doctor;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileStore;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -66,8 +68,8 @@ public final class LocalChecks {
   }
 
   private static Diagnosis checkKeys(NodeConfig config) {
-    try (Stream<Path> files = Files.walk(config.getFile().resolveSibling(""), 2)) {
-      for (Path file : files.filter(each -> each.toString().endsWith(".key")).toList()) {
+    try {
+      for (Path file : listKeyFiles(config.getFile().resolveSibling(""))) {
         if (Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
           return Diagnosis.fail(
               "keys", "every user can read a private key; run: chmod 600 " + file);
@@ -81,6 +83,19 @@ public final class LocalChecks {
     return identity.hasMatchingTlsKey()
         ? Diagnosis.pass("keys", "match the roster, and are private")
         : Diagnosis.fail("keys", "tls.key is not the key of tls.crt; restore it from a backup");
+  }
+
+  /** Follows symbolic links, and omits directories that only another user can list. */
+  private static List<Path> listKeyFiles(Path nodeDirectory) throws IOException {
+    try (Stream<Path> entries = Files.list(nodeDirectory)) {
+      return entries
+          .map(Path::toFile)
+          .flatMap(
+              entry -> Stream.of(Objects.requireNonNullElse(entry.listFiles(), new File[] {entry})))
+          .filter(file -> file.getName().endsWith(".key"))
+          .map(File::toPath)
+          .toList();
+    }
   }
 
   private static Diagnosis checkExpiry(String subject, CertificateExpiry expiry, Instant now) {

@@ -117,6 +117,12 @@ final class EnrolCommand {
         description = "Default: that of --address.")
     @Nullable String listenHost;
 
+    @Option(
+        names = "--data-directory",
+        paramLabel = "PATH",
+        description = "Where the node keeps its state. Default: DIRECTORY/data.")
+    @Nullable Path dataDirectory;
+
     @Option(names = "--csv", paramLabel = "FILE", description = "For a site: its records.")
     @Nullable Path csvFile;
 
@@ -135,7 +141,7 @@ final class EnrolCommand {
     @Override
     Path generateKeys(Instant expiry) throws IOException {
       return NodeDirectory.create(
-          directory, createPlan(), RootKey.parsePublicKey(rootPublicKey), expiry);
+          directory, dataDirectory, createPlan(), RootKey.parsePublicKey(rootPublicKey), expiry);
     }
 
     private NodePlan createPlan() {

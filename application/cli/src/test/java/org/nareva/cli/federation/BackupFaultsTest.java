@@ -74,13 +74,13 @@ class BackupFaultsTest {
 
   @Test
   void snapshotWithDamagedPayloadIsRestoredWithoutIt() throws IOException {
-    int payloadCount = BackupRepository.listNames(data.resolve("payloads")).size();
+    int payloadCount = DurableFiles.listNames(data.resolve("payloads")).size();
     flipBit(backups.resolve("objects").resolve(payloadName));
 
     assertFailure(runRestore(), payloadName);
 
     assertThat(data.resolve("raft")).exists();
-    assertThat(BackupRepository.listNames(data.resolve("payloads"))).hasSize(payloadCount - 1);
+    assertThat(DurableFiles.listNames(data.resolve("payloads"))).hasSize(payloadCount - 1);
   }
 
   @Test
@@ -250,7 +250,7 @@ class BackupFaultsTest {
   }
 
   private List<String> listSnapshots() throws IOException {
-    return BackupRepository.listNames(backups.resolve("snapshots"));
+    return DurableFiles.listNames(backups.resolve("snapshots"));
   }
 
   private static void assertFailure(CommandResult result, String expectedText) {

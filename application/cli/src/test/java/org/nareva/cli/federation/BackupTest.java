@@ -13,7 +13,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.nareva.cli.CommandResult;
 import org.nareva.site.ledger.Ledger;
 import org.nareva.site.ledger.LedgerContents;
-import org.nareva.storage.BackupRepository;
 import org.nareva.storage.DurableFiles;
 
 class BackupTest {
@@ -93,7 +92,7 @@ class BackupTest {
       federation.stopNode(SITE_ID);
     }
     runSuccessfully("backup", getNode(SITE_ID), getBackups(SITE_ID), "--keep=1");
-    String completeName = BackupRepository.listNames(snapshots).getLast();
+    String completeName = DurableFiles.listNames(snapshots).getLast();
     DurableFiles.deleteRecursively(getData(SITE_ID));
     InProcessFederation.copyDirectory(directory.resolve("old-disk"), getData(SITE_ID));
     assertThat(Ledger.readEntries(getData(SITE_ID))).isEmpty();
@@ -101,7 +100,7 @@ class BackupTest {
     // The second run also prunes before its copy.
     for (int count = 0; count < 2; count++) {
       runSuccessfully("backup", getNode(SITE_ID), getBackups(SITE_ID), "--keep=1");
-      assertThat(BackupRepository.listNames(snapshots)).contains(completeName).hasSize(2);
+      assertThat(DurableFiles.listNames(snapshots)).contains(completeName).hasSize(2);
     }
 
     DurableFiles.deleteRecursively(getData(SITE_ID));
@@ -118,9 +117,9 @@ class BackupTest {
       federation.resumeTraining();
       federation.awaitResult(1);
     }
-    String name = BackupRepository.listNames(backups.resolve("snapshots")).getLast();
+    String name = DurableFiles.listNames(backups.resolve("snapshots")).getLast();
     for (String subdirectory : List.of("objects", "duplicates")) {
-      for (String object : BackupRepository.listNames(backups.resolve(subdirectory))) {
+      for (String object : DurableFiles.listNames(backups.resolve(subdirectory))) {
         Files.writeString(backups.resolve(subdirectory).resolve(object), "damaged");
       }
     }

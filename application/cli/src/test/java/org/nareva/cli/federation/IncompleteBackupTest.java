@@ -27,7 +27,6 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.ChainPageRequest;
 import org.nareva.protocol.v1.CopiesGrpc;
 import org.nareva.protocol.v1.Version;
-import org.nareva.storage.BackupRepository;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
 
@@ -127,7 +126,7 @@ class IncompleteBackupTest {
     Path node = federation.directory.getNodeFile(NATIONAL_ID);
     Path backups = directory.resolve("backups");
     Consortium.runSuccessfully("backup", node, backups);
-    for (String name : BackupRepository.listNames(backups.resolve("duplicates"))) {
+    for (String name : DurableFiles.listNames(backups.resolve("duplicates"))) {
       Files.delete(backups.resolve("duplicates").resolve(name));
       Files.writeString(backups.resolve("objects").resolve(name), "damaged");
     }

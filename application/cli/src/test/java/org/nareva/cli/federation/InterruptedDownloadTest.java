@@ -7,9 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.nareva.storage.DurableFiles;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.cli.Main;
-import org.nareva.storage.BackupRepository;
 
 class InterruptedDownloadTest {
   @TempDir Path directory;
@@ -37,14 +37,14 @@ class InterruptedDownloadTest {
               .redirectOutput(directory.resolve("command.log").toFile())
               .start();
       try {
-        waitUntil(() -> BackupRepository.listNames(outputDirectory).size() > 1);
+        waitUntil(() -> DurableFiles.listNames(outputDirectory).size() > 1);
       } finally {
         process.destroy();
         process.waitFor();
       }
     }
 
-    assertThat(BackupRepository.listNames(outputDirectory)).containsExactly("model");
+    assertThat(DurableFiles.listNames(outputDirectory)).containsExactly("model");
     assertThat(output).hasContent("previous");
   }
 }

@@ -18,7 +18,6 @@ import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.client.NodeStatuses;
 import org.nareva.config.Roster;
-import org.nareva.storage.BackupRepository;
 import org.nareva.storage.DurableFiles;
 
 /** Each test starts with three running national replicas, and with one snapshot of the third. */
@@ -188,7 +187,7 @@ class LaggingBackupTest {
   }
 
   private List<String> listSnapshots() throws IOException {
-    return BackupRepository.listNames(backups.resolve("snapshots"));
+    return DurableFiles.listNames(backups.resolve("snapshots"));
   }
 
   private void stopPeers() throws Exception {
@@ -210,7 +209,7 @@ class LaggingBackupTest {
   }
 
   private void assertBackupFails() throws IOException {
-    List<String> expectedNames = BackupRepository.listNames(backups.resolve("snapshots"));
+    List<String> expectedNames = DurableFiles.listNames(backups.resolve("snapshots"));
     Path node = federation.directory.getNodeFile(NODE_ID);
 
     CommandResult result =
@@ -218,6 +217,6 @@ class LaggingBackupTest {
 
     assertThat(result.status()).as("%s", result).isOne();
     assertThat(result.err()).contains("no snapshot was saved");
-    assertThat(BackupRepository.listNames(backups.resolve("snapshots"))).isEqualTo(expectedNames);
+    assertThat(DurableFiles.listNames(backups.resolve("snapshots"))).isEqualTo(expectedNames);
   }
 }

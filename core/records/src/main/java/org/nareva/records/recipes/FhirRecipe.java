@@ -4,8 +4,12 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -51,16 +55,34 @@ public final class FhirRecipe extends Recipe {
     return directory.toString();
   }
 
+  private List<Path> listExportFiles() throws IOException {
+    List<Path> files = new ArrayList<>();
+    var visitor =
+        new SimpleFileVisitor<Path>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            if (file.toString().matches("(?is).*\\.(?:ndjson|jsonl)(?:\\.gz)?")) {
+              files.add(file);
+            }
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path path, IOException failure)
+              throws IOException {
+            // Every ext4 volume has this directory, and only root can read it.
+            return path.endsWith("lost+found")
+                ? FileVisitResult.CONTINUE
+                : super.visitFileFailed(path, failure);
+          }
+        };
+    Files.walkFileTree(directory, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, visitor);
+    return files.stream().sorted().toList();
+  }
+
   @Override
   void readFacts(FactStore store) throws IOException {
-    List<Path> files;
-    try (Stream<Path> paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
-      files =
-          paths
-              .filter(path -> path.toString().matches("(?is).*\\.(?:ndjson|jsonl)(?:\\.gz)?"))
-              .sorted()
-              .toList();
-    }
+    List<Path> files = listExportFiles();
     if (files.isEmpty()) {
       throw new InvalidRecordsException(directory, "the directory has no .ndjson file");
     }

@@ -9,6 +9,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Map;
 import org.nareva.records.Snapshot;
+import org.nareva.storage.DurableFiles;
 
 /** The snapshot of an own trainer's file or directory, whose format the site does not know. */
 final class RecordsCopy {
@@ -28,11 +29,20 @@ final class RecordsCopy {
           public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes)
               throws IOException {
             if (SourceStamp.isDataDirectory(path, dataDirectory)
+                || DurableFiles.isLostAndFound(path)
                 || Files.isSameFile(path, directory)) {
               return FileVisitResult.SKIP_SUBTREE;
             }
             Files.createDirectory(target.resolve(root.relativize(path)));
             return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path path, IOException failure)
+              throws IOException {
+            return DurableFiles.isLostAndFound(path)
+                ? FileVisitResult.CONTINUE
+                : super.visitFileFailed(path, failure);
           }
 
           @Override
