@@ -1,4 +1,4 @@
-"""Compare tests for failing trainers on simulated counts: journal/failure-count.md."""
+"""Compare tests for failing trainers on simulated counts: journal/rounds/failure-count.md."""
 
 import math
 from collections.abc import Callable

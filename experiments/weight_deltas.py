@@ -1,4 +1,4 @@
-"""Measures what quantized deltas cost a neural model on Diabetes 130: journal/weight-deltas.md.
+"""Measures what quantized deltas cost a model on Diabetes 130: journal/versions/weight-deltas.md.
 
 Usage: python experiments/weight_deltas.py diabetic_data.csv
 The quantizer repeats DeltaCode.java. Each seed's variants share their split, start and noise.

@@ -1,7 +1,8 @@
 """Layers that scale their features by the federation's private statistics.
 
 A statistic is a buffer of counts over all sites, in units of their noise deviation. It is public,
-so it can affect every patient's gradient. journal/neural-defaults.md derives the constants.
+so it can affect every patient's gradient.
+journal/trainers/neural-defaults.md derives the constants.
 """
 
 from typing import Any, ClassVar

@@ -1,6 +1,6 @@
 """A network's model file, and the round that collects its statistics or its gradient.
 
-journal/neural-defaults.md derives the constants.
+journal/trainers/neural-defaults.md derives the constants.
 """
 
 import contextlib

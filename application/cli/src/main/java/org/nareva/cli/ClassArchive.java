@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The class-data sharing archive of all node processes: their classes, parsed and verified once. It
- * is stored beside the jars, and named after them and the JDK. journal/regional-cost.md has the
+ * is stored beside the jars, and named after them and the JDK. journal/performance/regional-cost.md has the
  * gain.
  */
 public final class ClassArchive {

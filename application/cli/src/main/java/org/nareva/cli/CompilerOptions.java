@@ -7,7 +7,7 @@ import java.util.List;
  * The JVM options that keep the optimizing compiler, C2, from code for which it costs more than it
  * saves. No list can omit one of Nareva's loops: regions and key holders select methods by their
  * counters alone, and the other roles exclude only libraries and generated code.
- * journal/regional-cost.md has the gains.
+ * journal/performance/regional-cost.md has the gains.
  *
  * <p>A method over its node limit stays with C1; unlike a compiler directive, that needs no file.
  * The JVM ignores a pattern that matches no class, so {@code CompilerPatternsTest} checks them.

@@ -99,7 +99,7 @@ public final class ServerOptimizer {
    * fall as rounds are added. Above the maximum, unclipped Newton steps overshoot.
    */
   public static double computeDefaultRate(double clipNorm, int siteCount, long plannedRounds) {
-    // The distance that the weights may travel; an empirical fit (journal/model-tuning.md).
+    // The distance that the weights may travel; an empirical fit (journal/models/model-tuning.md).
     double pathLength = StrictMath.pow(siteCount, 2.0 / 3) / 4;
     return Math.min(MAX_DEFAULT_RATE, pathLength / (clipNorm * plannedRounds));
   }

@@ -13,7 +13,7 @@ import java.util.Arrays;
  * error, so the weights stay within half a step of the sum of all updates.
  *
  * <p>Replicas, sites and audits must obtain the same bits, so a change needs a new mechanism.
- * journal/weight-deltas.md derives the constants. An instance is for one thread.
+ * journal/versions/weight-deltas.md derives the constants. An instance is for one thread.
  */
 @SuppressWarnings("ByteBufferBackingArray") // Every code buffer is from allocateCode.
 public final class DeltaCode {

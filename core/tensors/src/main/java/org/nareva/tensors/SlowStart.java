@@ -10,7 +10,7 @@ import org.nareva.masking.Segment;
 /**
  * Runs the first segments of each kind of task one at a time, while the JIT compiles its loops.
  * Until then they are over 100 times slower, and further threads only contend for their profiling
- * counters and for the compiler's core: journal/site-segments.md. Thread-safe.
+ * counters and for the compiler's core: journal/performance/site-segments.md. Thread-safe.
  */
 final class SlowStart {
   private static final int SERIAL_SEGMENT_COUNT = 4;

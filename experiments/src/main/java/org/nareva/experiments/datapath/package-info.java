@@ -1,5 +1,5 @@
 /**
- * Compares regional data paths on the product's transport and payload store. journal/data-path.md
+ * Compares regional data paths on the product's transport and payload store. journal/performance/data-path.md
  * has the results.
  */
 @NullMarked

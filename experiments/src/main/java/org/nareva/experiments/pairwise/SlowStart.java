@@ -8,7 +8,7 @@ import java.util.concurrent.locks.ReentrantLock;
  *
  * <p>Code that the JIT has not yet optimized updates shared profiling counters, and is many times
  * slower when several cores run it at once. That affects only a process that hosts many sites:
- * journal/site-cost.md.
+ * journal/performance/site-cost.md.
  */
 final class SlowStart {
   @FunctionalInterface

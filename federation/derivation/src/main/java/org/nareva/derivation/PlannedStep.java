@@ -20,7 +20,7 @@ import org.nareva.tensors.WeightDifference;
  * BF16.
  *
  * <p>Replicas and audits obtain the same bits, since it uses only IEEE 754 operations and {@link
- * StrictMath}. journal/neural-defaults.md derives the constants. Thread-safe.
+ * StrictMath}. journal/trainers/neural-defaults.md derives the constants. Thread-safe.
  */
 final class PlannedStep {
   /**

@@ -10,7 +10,7 @@ import javax.net.ssl.SSLSessionContext;
 /**
  * Gives gRPC the engines of Netty's own handlers, which decrypt all records of a read in one call.
  * Those of {@code newEngine} imitate the JDK's, and pass each record through the whole pipeline.
- * journal/regional-cost.md has the gain.
+ * journal/performance/regional-cost.md has the gain.
  */
 final class BatchingSslContext extends SslContext {
   private final SslContext delegate;

@@ -16,7 +16,7 @@ import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Settings;
 /**
  * Lets the peer send HTTP/2 frames of 256 KiB instead of 16 KiB, for which gRPC has no option. It
  * sends a second SETTINGS frame once gRPC has installed its HTTP/2 handler, then removes itself.
- * The gain is in journal/transport.md.
+ * The gain is in journal/performance/transport.md.
  */
 final class FrameSizeHandler extends ChannelInboundHandlerAdapter {
   static final int MAX_FRAME_SIZE = 256 << 10;

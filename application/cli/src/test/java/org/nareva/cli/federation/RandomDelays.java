@@ -7,7 +7,7 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Exposes races in the federation tests and in the product, by delays such as a loaded machine
  * causes. It is off by default because it slows the suite: set the system property {@code
- * nareva.test.maxDelayMillis} to check a new test. See journal/flaky-tests.md.
+ * nareva.test.maxDelayMillis} to check a new test. See journal/testing/flaky-tests.md.
  */
 final class RandomDelays {
   private static final long MAX_DELAY_NANOS =

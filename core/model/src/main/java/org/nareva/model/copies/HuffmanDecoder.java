@@ -16,7 +16,7 @@ import org.nareva.tensors.InvalidTensorFileException;
 
 /**
  * Reads the stream of {@link HuffmanEncoder}. It has only literals, most of a few bits, so one
- * table lookup yields up to seven of them, where zlib yields one: journal/site-cost.md. Not
+ * table lookup yields up to seven of them, where zlib yields one: journal/performance/site-cost.md. Not
  * thread-safe.
  */
 final class HuffmanDecoder {

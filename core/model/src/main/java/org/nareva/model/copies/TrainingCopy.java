@@ -39,7 +39,7 @@ import org.nareva.tensors.Safetensors;
  * its own unrounded state.
  *
  * <p>Encoding is reproducible bit for bit. Replicas and audits repeat it, so a change to it or to
- * any of its constants needs a new format. journal/training-copy.md derives the constants.
+ * any of its constants needs a new format. journal/versions/training-copy.md derives the constants.
  */
 public final class TrainingCopy {
   /** The quantization step, in standard deviations of a weight's privacy noise. */

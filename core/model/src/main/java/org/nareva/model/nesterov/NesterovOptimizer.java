@@ -27,7 +27,7 @@ import org.nareva.tensors.InvalidTensorFileException;
  *
  * <p>The step is reproducible bit for bit: it uses IEEE 754 arithmetic and {@link StrictMath} only.
  * Audits repeat it, so a change to it or to any of its constants needs a new mechanism version.
- * journal/patient-unit.md has the measurements.
+ * journal/privacy/patient-unit.md has the measurements.
  */
 public final class NesterovOptimizer {
   private static final double PRIOR_VARIANCE = 0.09;

@@ -5,7 +5,7 @@ import java.util.Arrays;
 /**
  * One damped Newton step from the means of all rounds' totals and weights, under a Cauchy prior
  * whose scales are fitted to those totals. Features outside the block, the <em>tail</em>, have only
- * their own curvature. Used once. journal/private-newton.md has the gain of each part.
+ * their own curvature. Used once. journal/models/private-newton.md has the gain of each part.
  */
 final class NewtonStep {
   private static final double PRIOR_FREEDOM = 1;

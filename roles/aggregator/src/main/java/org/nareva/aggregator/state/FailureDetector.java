@@ -18,7 +18,7 @@ import org.nareva.protocol.v1.Phase;
 
 /**
  * Classifies a group's children by the messages that one leader has received from them. It reads no
- * clock. journal/failure-detection.md derives the timeouts. Not thread-safe.
+ * clock. journal/rounds/failure-detection.md derives the timeouts. Not thread-safe.
  */
 public final class FailureDetector {
   static final Duration ABSENCE_TIMEOUT = Duration.ofSeconds(30);

@@ -15,7 +15,7 @@ import org.nareva.protocol.v1.FailureCount;
  * A budget's weights sum to 1. So by Ville's inequality, the mean of the statistics reaches {@code
  * 1 / p} during a whole budget with probability at most {@code p}. If turnover among sites allows R
  * saved rounds against T planned ones, the bound is {@code p (1 + R / T) / 2}.
- * journal/failure-count.md compares other tests.
+ * journal/rounds/failure-count.md compares other tests.
  */
 public final class TrainerFailures {
   private static final double TOLERATED_FRACTION = 0.1;

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 /**
  * Delays the commit of a site's acceptance while the region waits for other live sites anyway, so
  * that several share a log entry in each tier. The last site starts the commits at once, so the
- * seal is no later. journal/regional-cost.md has the gain. Thread-safe.
+ * seal is no later. journal/performance/regional-cost.md has the gain. Thread-safe.
  */
 final class AcceptanceBatcher {
   @FunctionalInterface

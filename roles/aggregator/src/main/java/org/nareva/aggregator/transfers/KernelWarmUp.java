@@ -14,7 +14,7 @@ import org.nareva.storage.BlobId;
 /**
  * Runs the loops that verify and add a payload on random values, so that the JIT compiles them
  * before the first upload, which a follower gets in a failover. Until then they take 15 times as
- * long: journal/round-time.md.
+ * long: journal/performance/round-time.md.
  */
 public final class KernelWarmUp {
   /** The compiled code depends on neither of these. */

@@ -19,7 +19,7 @@ import org.nareva.protocol.v1.ShareBatch;
 
 /**
  * Sends the key holders a region's sealed shares while its slowest sites still upload, so that the
- * acceptance of its summary need not wait for them. See journal/unmasking-latency.md.
+ * acceptance of its summary need not wait for them. See journal/performance/unmasking-latency.md.
  */
 public final class ShareForwarder {
   private static final Duration INTERVAL = Duration.ofSeconds(1);

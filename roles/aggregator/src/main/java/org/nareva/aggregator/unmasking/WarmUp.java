@@ -33,7 +33,7 @@ import org.nareva.tensors.Safetensors;
 
 /**
  * Runs the loops that follow a seal once on random values, while the leader waits for uploads.
- * Before the JIT has compiled them they take 15 times as long: journal/round-time.md.
+ * Before the JIT has compiled them they take 15 times as long: journal/performance/round-time.md.
  */
 public final class WarmUp {
   private static final int MAX_VALUE_COUNT = 4 * Segment.LENGTH;

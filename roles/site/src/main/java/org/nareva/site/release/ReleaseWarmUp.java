@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * before the first round. It reads no record, and sends and records nothing.
  *
  * <p>Unoptimized code updates shared profiling counters, and is many times slower when several
- * sites run it at once: journal/site-warm-up.md.
+ * sites run it at once: journal/performance/site-warm-up.md.
  */
 public final class ReleaseWarmUp {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReleaseWarmUp.class);

@@ -3,7 +3,7 @@ package org.nareva.site.release;
 /**
  * The permit to compute one release, and the model's array for a trainer that needs one. Used by
  * one thread at a time. It keeps the array for the next holder, because a new one would cost page
- * faults and collections: journal/site-cost.md.
+ * faults and collections: journal/performance/site-cost.md.
  */
 public final class Workspace implements AutoCloseable {
   private final WorkspacePool pool;

@@ -16,7 +16,7 @@ import org.nareva.storage.DurableFiles;
 
 /**
  * The files of deleted uploads, which later uploads overwrite. That needs no new page or extent:
- * journal/data-path.md has the gain. Thread-safe.
+ * journal/performance/data-path.md has the gain. Thread-safe.
  *
  * <p>The size of such a file does not show its prefix's length. So until it is complete, that
  * length follows the payload's last byte, as a trailer.

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * and closes the connection after any error or silence.
  *
  * <p>A sender encrypts and writes its frame itself, unless the socket is full or in use. That saves
- * a thread wake-up for each frame: see journal/regional-cost.md.
+ * a thread wake-up for each frame: see journal/performance/regional-cost.md.
  */
 final class FrameChannel {
   private static final int MAX_SEND_QUEUE_SIZE = 4 * Frame.MAX_BODY_SIZE;
