@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The class-data sharing archive of all node processes: their classes, parsed and verified once. It
- * is stored beside the jars, and named after them and the JDK. journal/performance/regional-cost.md has the
- * gain.
+ * is stored beside the jars, and named after them and the JDK. journal/performance/regional-cost.md
+ * has the gain.
  */
 public final class ClassArchive {
   /** With fewer processes, the archive costs more than it saves in one start. */

@@ -10,7 +10,8 @@ import org.nareva.config.ConfigException;
  *
  * <p>C2 hoists the destination address of a bulk copy out of a loop and omits it from the oop map.
  * After a collection moves the array, the copy overwrites whatever is at the old address. {@code
- * CompilerWorkaroundTest} shows whether a JDK still needs this. See journal/performance/jit-heap-corruption.md.
+ * CompilerWorkaroundTest} shows whether a JDK still needs this. See
+ * journal/performance/jit-heap-corruption.md.
  */
 public final class CompilerWorkaround {
   private static final String INTRINSIC = "_copyMemory";

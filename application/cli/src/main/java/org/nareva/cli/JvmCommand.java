@@ -20,8 +20,8 @@ import org.nareva.transport.EventLoops;
  * The JVM options of every node, whether {@code up}, {@code bench} or {@code bin/nareva} starts it.
  *
  * <p>Over a hundred such processes may share a machine, so each starts with a small heap and few
- * threads. The heap limit is an upper bound, not a reservation. journal/performance/regional-cost.md has the
- * gain of each option.
+ * threads. The heap limit is an upper bound, not a reservation.
+ * journal/performance/regional-cost.md has the gain of each option.
  */
 public final class JvmCommand {
   private static final long MIB = 1 << 20;
@@ -48,7 +48,10 @@ public final class JvmCommand {
   /** glibc otherwise keeps a round's freed buffers resident until the next round. */
   private static final String TRIM_NATIVE_HEAP = "-XX:TrimNativeHeapInterval=20000";
 
-  /** The JVM's own timers otherwise wake a node 5 times a second. See journal/performance/idle-cost.md. */
+  /**
+   * The JVM's own timers otherwise wake a node 5 times a second. See
+   * journal/performance/idle-cost.md.
+   */
   private static final List<String> IDLE_OPTIONS =
       List.of(
           "-XX:+UnlockDiagnosticVMOptions",
@@ -63,7 +66,8 @@ public final class JvmCommand {
 
   /**
    * A heap's limit is for vectors or records that most nodes never have. G1 would grow toward it to
-   * collect less often, and fault in new pages for garbage. See journal/performance/national-total.md.
+   * collect less often, and fault in new pages for garbage. See
+   * journal/performance/national-total.md.
    */
   private static final List<String> ON_DEMAND_HEAP_OPTIONS =
       List.of(
@@ -197,7 +201,8 @@ public final class JvmCommand {
       return List.of("-XX:+UseSerialGC", "-XX:CICompilerCount=2");
     }
     // The serial collector fills the heap to its limit, which is sized for the largest roster. G1
-    // frees a round's vectors at its next collection. journal/performance/round-time.md has the gain.
+    // frees a round's vectors at its next collection. journal/performance/round-time.md has the
+    // gain.
     return List.of(
         "-XX:+UseG1GC",
         "-XX:CICompilerCount=2",

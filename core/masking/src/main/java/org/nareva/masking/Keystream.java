@@ -19,7 +19,10 @@ import javax.crypto.spec.SecretKeySpec;
  * reads are split into calls. Not thread-safe.
  */
 public final class Keystream implements RandomGenerator {
-  /** Small refills make the JIT reach its AES-CTR intrinsic sooner: journal/privacy/masking-scheme.md. */
+  /**
+   * Small refills make the JIT reach its AES-CTR intrinsic sooner:
+   * journal/privacy/masking-scheme.md.
+   */
   private static final int WORD_COUNT = 512;
 
   private static final int WORDS_PER_COUNTER = 4;

@@ -1,6 +1,6 @@
 /**
- * Compares regional data paths on the product's transport and payload store. journal/performance/data-path.md
- * has the results.
+ * Compares regional data paths on the product's transport and payload store.
+ * journal/performance/data-path.md has the results.
  */
 @NullMarked
 package org.nareva.experiments.datapath;

@@ -16,8 +16,8 @@ import org.nareva.tensors.InvalidTensorFileException;
 
 /**
  * Reads the stream of {@link HuffmanEncoder}. It has only literals, most of a few bits, so one
- * table lookup yields up to seven of them, where zlib yields one: journal/performance/site-cost.md. Not
- * thread-safe.
+ * table lookup yields up to seven of them, where zlib yields one: journal/performance/site-cost.md.
+ * Not thread-safe.
  */
 final class HuffmanDecoder {
   /** The block header's bits before the code lengths, which are the same in every stream. */

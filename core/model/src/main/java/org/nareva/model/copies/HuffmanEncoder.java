@@ -10,7 +10,8 @@ import java.util.PriorityQueue;
  * Writes a raw DEFLATE stream (RFC 1951) of one dynamic block that holds only literals.
  *
  * <p>Replicas and audits compare the output's hash, so it must never change. {@link
- * java.util.zip.Deflater} specifies only what its output decodes to: journal/versions/training-copy.md.
+ * java.util.zip.Deflater} specifies only what its output decodes to:
+ * journal/versions/training-copy.md.
  */
 final class HuffmanEncoder {
   static final int END_OF_BLOCK = 256;

@@ -23,7 +23,8 @@ import org.nareva.tensors.TensorLayout;
  *
  * <p>The features' weights come from the running sum of the updates ({@link FeatureProgress}). The
  * intercept is estimated separately ({@link InterceptFilter}) from coordinate 0, in which each site
- * answers the model's {@link InterceptQuery}. journal/models/risk-calibration.md derives the constants.
+ * answers the model's {@link InterceptQuery}. journal/models/risk-calibration.md derives the
+ * constants.
  *
  * <p>The step is reproducible bit for bit: it uses IEEE 754 arithmetic and {@link StrictMath} only.
  * Audits repeat it, so a change to it or to any of its constants needs a new mechanism version.

@@ -24,7 +24,8 @@ import org.nareva.tensors.TensorLayout;
  * <p>The running sum of the updates gives the codes' weights ({@link FeatureProgress}) and the
  * numbers' curves ({@link NumberCurve}), which are shrunk against the noise. Two filters estimate
  * the gain and the intercept that calibrate them, from the responses to a {@link SlopeQuery} and an
- * {@link InterceptQuery} in every round. journal/models/hospital-ranges-and-gain.md derives the constants.
+ * {@link InterceptQuery} in every round. journal/models/hospital-ranges-and-gain.md derives the
+ * constants.
  *
  * <p>The step is reproducible bit for bit: it uses IEEE 754 arithmetic and {@link StrictMath} only.
  * Audits repeat it, so a change to it or to any of its constants needs a new mechanism version.

@@ -25,7 +25,9 @@ public enum RiskCalibration {
 
   private static final String KEY = "risk_calibration";
 
-  /** In log-odds. All limits are checked against simulations in journal/models/risk-calibration.md. */
+  /**
+   * In log-odds. All limits are checked against simulations in journal/models/risk-calibration.md.
+   */
   private static final double MAX_INTERCEPT_DEVIATION = 0.17;
 
   private static final double MAX_ATYPICAL_INTERCEPT_DEVIATION = 0.1;

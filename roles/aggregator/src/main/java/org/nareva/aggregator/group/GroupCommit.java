@@ -30,7 +30,10 @@ public final class GroupCommit<T, R> {
     List<R> sendBatch(List<T> items) throws InterruptedException;
   }
 
-  /** Half of a wide-area round trip. journal/performance/control-path.md has the cost of waiting longer. */
+  /**
+   * Half of a wide-area round trip. journal/performance/control-path.md has the cost of waiting
+   * longer.
+   */
   static final Duration MAX_DELAY = Duration.ofMillis(20);
 
   static final int MAX_IN_FLIGHT_COUNT = 4;

@@ -5,7 +5,8 @@ import org.nareva.protocol.v1.ChildReport;
 
 /**
  * Bounds the rate of heartbeats that a region receives, whatever its size. The exact time of a
- * dropout matters only in a short round, or once few sites are left. See journal/performance/overload.md.
+ * dropout matters only in a short round, or once few sites are left. See
+ * journal/performance/overload.md.
  */
 public final class HeartbeatPacing {
   private static final Duration IDLE_SPACING = Duration.ofMillis(25);
