@@ -7,9 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.nareva.storage.DurableFiles;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.cli.Main;
+import org.nareva.storage.DurableFiles;
 
 class InterruptedDownloadTest {
   @TempDir Path directory;
