@@ -1,5 +1,6 @@
 package org.nareva.simulation;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
@@ -9,12 +10,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Assignments;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.GrantPolicy;
-import org.nareva.aggregator.state.GrantPolicy.Decision;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.RegionalPolicy;
@@ -31,7 +32,7 @@ import org.nareva.documents.SiteHeader;
 import org.nareva.documents.VersionSignatures;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.ChildReport;
-import org.nareva.protocol.v1.GrantRequest;
+import org.nareva.protocol.v1.Grant;
 import org.nareva.protocol.v1.HostNotice;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
@@ -57,9 +58,10 @@ final class RegionalLeader extends Leader {
   /** Each still answers for a second, which stands for the last view that its streams carry. */
   private final Map<String, RegionalLeader> endedAdoptions = new TreeMap<>();
 
+  private final SimulatedGrants grants = new SimulatedGrants(this, this::createGrantPolicy);
   private HostNotice nationalNotice = HostNotice.getDefaultInstance();
   private long answeredAtNanos;
-  private long grantCommitNanos = -GrantPolicy.MAX_EVIDENCE_AGE.toNanos();
+  private long appliedAtNanos;
   private ChildReport report = ChildReport.getDefaultInstance();
   private RegionalPolicy.Inputs inputs;
   private RoundDirective directive = RoundDirective.getDefaultInstance();
@@ -91,6 +93,7 @@ final class RegionalLeader extends Leader {
   @Override
   void applyState(GroupState next, long nextOpenedAtMillis) {
     super.applyState(next, nextOpenedAtMillis);
+    appliedAtNanos = getNowNanos();
     adoptions.forEach(
         (id, leader) ->
             leader.applyState(Assignments.getRegionState(next, id), scheduler.getNowMillis()));
@@ -147,7 +150,9 @@ final class RegionalLeader extends Leader {
             directive,
             liveness);
     report = RegionalPolicy.createReport(state.getRound(), inputs);
-    return RegionalPolicy.decide(state.getRound(), inputs);
+    return Sets.union(
+        RegionalPolicy.decide(state.getRound(), inputs),
+        grants.serveWaitingRequests(getLastCommitNanos()));
   }
 
   @Override
@@ -189,27 +194,24 @@ final class RegionalLeader extends Leader {
         .thenApply(_ -> true);
   }
 
-  /** Returns the time at which the grant expires. Each simulated site has one process. */
-  CompletableFuture<Long> handleGrantRequest(String siteId, GrantRequest request) {
-    return switch (decideGrant(siteId, request)) {
-      case Decision.Granted(Duration validity) ->
-          CompletableFuture.completedFuture(getNowNanos() + validity.toNanos());
-      case Decision.Uncommitted(Command command, _) ->
-          commitCommand(command)
-              .thenCompose(
-                  _ -> {
-                    grantCommitNanos = getNowNanos();
-                    return handleGrantRequest(siteId, request);
-                  });
-      case Decision.Denied(String cause) ->
-          throw new RefusedException(Reason.ROUND_NOT_READY, cause);
-    };
+  /** Acknowledges a site's report. {@code stream} receives a grant that had to wait. */
+  CompletableFuture<RoundView> handleSiteReport(
+      String siteId, ChildReport report, Consumer<Grant> stream) {
+    return handleReport(siteId, report)
+        .thenApply(
+            view -> view.toBuilder().setGrant(grants.handleReport(siteId, report, stream)).build());
   }
 
-  private Decision decideGrant(String siteId, GrantRequest request) {
+  private long getLastCommitNanos() {
+    return home == null ? appliedAtNanos : home.appliedAtNanos;
+  }
+
+  private GrantPolicy createGrantPolicy() {
     Duration lease =
         Duration.ofMillis(
-                directive.getRound() == request.getRound() ? directive.getLeaseMillis() : 0)
+                directive.getRound() == state.getRound().getNumber()
+                    ? directive.getLeaseMillis()
+                    : 0)
             .minusNanos(getNowNanos() - directive.getReportSentAtNanos());
     var grantInputs =
         new GrantPolicy.Inputs(
@@ -218,9 +220,8 @@ final class RegionalLeader extends Leader {
             /* hasBlockedDisk= */ false,
             inputs == null ? new Liveness(Map.of(), Set.of(), Set.of()) : inputs.liveness(),
             getContactAges(),
-            Duration.ofNanos(getNowNanos() - grantCommitNanos));
-    return new GrantPolicy(state.getRound(), grantInputs)
-        .decideGrant(siteId, request, /* otherGrantAge= */ Duration.ofDays(1));
+            Duration.ofNanos(getNowNanos() - getLastCommitNanos()));
+    return new GrantPolicy(state.getRound(), grantInputs);
   }
 
   @Override
@@ -312,7 +313,8 @@ final class RegionalLeader extends Leader {
                 () ->
                     group.discoverNationalLeader().handleGroupReport(regionId, group.id, stamped)),
         view -> {
-          if (!view.getNotice().equals(nationalNotice)
+          if (grants.hasWaitingRequests()
+              || !view.getNotice().equals(nationalNotice)
               || view.getDirective().getSealRule() != directive.getSealRule()
               || view.getDirective().getRound() != directive.getRound()) {
             raiseSignal();

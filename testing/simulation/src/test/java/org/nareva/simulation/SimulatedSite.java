@@ -6,9 +6,9 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.state.Assignments;
 import org.nareva.client.RoundSubscription;
@@ -27,6 +27,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Assignment;
 import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.Grant;
 import org.nareva.protocol.v1.GrantRequest;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
@@ -52,7 +53,8 @@ final class SimulatedSite {
   /** The data directory: ledger rows in order of insertion, and the outbox. */
   private record Disk(List<LedgerEntry> entries, @Nullable Payload payload) {}
 
-  private record Grant(Group group, long expiryNanos) {}
+  /** A release that waits for its grant. The request is in every report meanwhile. */
+  private record PendingDraw(SiteAction.Draw draw, long createdAtNanos) {}
 
   private final World world;
   private final Scheduler scheduler;
@@ -69,6 +71,7 @@ final class SimulatedSite {
   private RoundView view;
   private ChildReport outcome;
   private RoundProgress progress;
+  private @Nullable PendingDraw pendingDraw;
   private int drawCount;
   private long payloadRound;
   private Task search;
@@ -94,6 +97,7 @@ final class SimulatedSite {
     heartbeat = new Task(scheduler);
     worker = new Task(scheduler);
     search = new Task(scheduler);
+    pendingDraw = null;
     assignmentRound = 0;
     assignment = Assignment.getDefaultInstance();
     answeredAtMillis = scheduler.getNowMillis();
@@ -147,36 +151,60 @@ final class SimulatedSite {
   }
 
   private void sendHeartbeats() {
-    boolean isWilling = machine.isWilling(ledger, RoundProgress.start(Long.MAX_VALUE));
-    ChildReport report =
-        outcome.toBuilder()
-            .setCheckIn(CheckIn.newBuilder().setSiteCount(isWilling ? 1 : 0))
-            .build();
     heartbeat.runOperation(
-        () ->
-            heartbeat.retryOperation(
-                () -> {
-                  Group host = getAssignee();
-                  return heartbeat
-                      .callOnce(
-                          id + " Report",
-                          () -> host.discoverLeader(member.group()).handleReport(id, report))
-                      .thenApply(answer -> Map.entry(host.id, answer));
-                }),
-        reply -> {
-          RoundView answer = reply.getValue();
-          answeredAtMillis = scheduler.getNowMillis();
-          isDetached = answer.getNotice().getIsDetached();
-          followAssignment(answer.getRound(), answer.getAssignment());
-          if (Assignments.getAssigneeId(member.group(), answer.getAssignment())
-                  .equals(reply.getKey())
-              && RoundSubscription.isLater(answer, view)) {
-            adoptView(world.adversary.rewriteView(member, answer));
-          }
-          heartbeat.runAfter(
-              scheduler.random.nextInt(HEARTBEAT_INTERVAL_MILLIS), this::sendHeartbeats);
-        },
+        () -> heartbeat.retryOperation(this::sendReport),
+        _ ->
+            heartbeat.runAfter(
+                scheduler.random.nextInt(HEARTBEAT_INTERVAL_MILLIS), this::sendHeartbeats),
         scheduler::reportException);
+  }
+
+  /** Does not wait for the next heartbeat, which also replaces this report if it is lost. */
+  private void sendExtraReport() {
+    heartbeat.runOperation(this::sendReport, _ -> {}, _ -> {});
+  }
+
+  private CompletableFuture<Void> sendReport() {
+    boolean isWilling = machine.isWilling(ledger, RoundProgress.start(Long.MAX_VALUE));
+    ChildReport.Builder report =
+        outcome.toBuilder().setCheckIn(CheckIn.newBuilder().setSiteCount(isWilling ? 1 : 0));
+    if (pendingDraw != null) {
+      long round = pendingDraw.draw().spec().getRound();
+      report
+          .setSentAtNanos(getNowNanos())
+          .setGrantRequest(GrantRequest.newBuilder().setRound(round).setProcessId(1));
+    }
+    Group host = getAssignee();
+    Task connection = heartbeat;
+    Consumer<Grant> stream =
+        grant ->
+            connection.sendMessage(
+                id + " Grant",
+                () -> {
+                  scheduler.incrementCounter("grant pushed");
+                  handleGrant(host, grant);
+                });
+    return connection
+        .callOnce(
+            id + " Report",
+            () -> host.discoverLeader(member.group()).handleSiteReport(id, report.build(), stream))
+        .thenAccept(answer -> handleView(host, answer));
+  }
+
+  private void handleView(Group host, RoundView answer) {
+    answeredAtMillis = scheduler.getNowMillis();
+    isDetached = answer.getNotice().getIsDetached();
+    followAssignment(answer.getRound(), answer.getAssignment());
+    if (Assignments.getAssigneeId(member.group(), answer.getAssignment()).equals(host.id)) {
+      if (RoundSubscription.isLater(answer, view)) {
+        adoptView(world.adversary.rewriteView(member, answer));
+      }
+      handleGrant(host, answer.getGrant());
+    }
+  }
+
+  private long getNowNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(scheduler.getNowMillis());
   }
 
   private void adoptView(RoundView later) {
@@ -195,10 +223,12 @@ final class SimulatedSite {
     deletePayload(SiteStateMachine.getLastSettledRound(view));
     if (newRound || restartsRound) {
       worker.cancel();
+      pendingDraw = null;
       worker = new Task(scheduler);
       progress = RoundProgress.start(view.getRound());
       scheduleAction();
     } else if (SiteStateMachine.isClosed(view.getRound(), view)) {
+      pendingDraw = null;
       // The grace period for a receipt that is in transit.
       scheduler.scheduleEvent(1000, worker::cancel);
     }
@@ -249,30 +279,32 @@ final class SimulatedSite {
   }
 
   private void requestGrant(SiteAction.Draw draw) {
-    long round = draw.spec().getRound();
-    GrantRequest request = GrantRequest.newBuilder().setRound(round).setProcessId(1).build();
-    outcome = outcome.toBuilder().setBuiltRound(round).build();
-    worker.runOperation(
-        () ->
-            worker.callWithRetry(
-                id + " RequestGrant", () -> requestGrantAt(getAssignee(), request)),
-        grant -> {
-          if (TimeUnit.MILLISECONDS.toNanos(scheduler.getNowMillis()) < grant.expiryNanos()) {
-            world.oracle.checkPayment(grant.group(), member.group(), round);
-            recordRelease(draw);
-          } else {
-            scheduler.incrementCounter("grant expired");
-            scheduleAction();
-          }
-        },
-        this::declineRound);
+    outcome = outcome.toBuilder().setBuiltRound(draw.spec().getRound()).build();
+    pendingDraw = new PendingDraw(draw, getNowNanos());
+    sendExtraReport();
   }
 
-  private CompletableFuture<Grant> requestGrantAt(Group group, GrantRequest request) {
-    return group
-        .discoverLeader(member.group())
-        .handleGrantRequest(id, request)
-        .thenApply(expiryNanos -> new Grant(group, expiryNanos));
+  /** Mirrors {@code PendingGrant}. After a denial, the region answers by itself. */
+  private void handleGrant(Group host, Grant grant) {
+    PendingDraw pending = pendingDraw;
+    if (pending == null
+        || grant.getRound() != pending.draw().spec().getRound()
+        || grant.getReportSentAtNanos() < pending.createdAtNanos()
+        || RefusedException.isRetryable(grant.getRefusal())) {
+      return;
+    }
+    if (grant.hasRefusal()) {
+      pendingDraw = null;
+      declineRound(new RefusedException(grant.getRefusal()));
+    } else if (getNowNanos() - grant.getReportSentAtNanos()
+        < TimeUnit.MILLISECONDS.toNanos(grant.getValidityMillis())) {
+      pendingDraw = null;
+      world.oracle.checkPayment(host, member.group(), grant.getRound());
+      recordRelease(pending.draw());
+    } else {
+      scheduler.incrementCounter("grant expired");
+      sendExtraReport();
+    }
   }
 
   private void recordRelease(SiteAction.Draw draw) {

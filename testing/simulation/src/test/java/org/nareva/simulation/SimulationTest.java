@@ -64,6 +64,8 @@ class SimulationTest {
           .containsAll(Arrays.stream(Fault.values()).map(Fault::name).toList())
           .contains(
               "commit of a deposed leader",
+              "grant expired",
+              "grant pushed",
               "header adopted",
               "region moved with receipts",
               "region moved with a final list",

@@ -105,7 +105,7 @@ final class Task {
   }
 
   /** Delivers a message to this task zero, one or two times. Random latencies reorder messages. */
-  private void sendMessage(String label, Runnable delivery) {
+  void sendMessage(String label, Runnable delivery) {
     RandomGenerator random = scheduler.random;
     if (scheduler.injectFault(Fault.REPEAT_MESSAGE, label)) {
       runAfter(random.nextInt(12_000), delivery);
