@@ -1,7 +1,5 @@
 package org.nareva.bench.checker;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,7 +8,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.nareva.bench.history.HistoryEvent.HeaderInfo;
 import org.nareva.bench.history.HistoryEvent.ReceiptReceived;
-import org.nareva.bench.history.HistoryEvent.RegionMoved;
 import org.nareva.bench.history.HistoryEvent.SiteObservation;
 import org.nareva.bench.history.HistoryEvent.SummaryAccepted;
 import org.nareva.bench.history.HistoryEvent.UploadInterrupted;
@@ -28,23 +25,23 @@ record FailoverCheck(HistoryIndex history, Findings findings) {
     history.getContributions().forEach(this::checkResumption);
   }
 
-  /** Leaves out one retry for each move of the region, since another group lacks the prefix. */
+  /** Leaves out a retry at another group than the interrupted call's, which lacks the prefix. */
   static long computeMaxResentBytes(Contribution contribution) {
-    List<Long> resentSizes = new ArrayList<>();
+    long maxResentBytes = 0;
     long endOffset = 0;
+    String group = "";
     for (SiteObservation event : contribution.getEvents()) {
       if (event instanceof UploadInterrupted interruption) {
         endOffset = interruption.endOffset();
       } else if (event instanceof UploadStarted upload) {
-        resentSizes.add(Math.max(0, endOffset - upload.offset()));
+        if (upload.group().equals(group)) {
+          maxResentBytes = Math.max(maxResentBytes, endOffset - upload.offset());
+        }
+        group = upload.group();
         endOffset = 0;
       }
     }
-    return resentSizes.stream()
-        .sorted(Comparator.reverseOrder())
-        .skip(contribution.getEvents(RegionMoved.class).size())
-        .findFirst()
-        .orElse(0L);
+    return maxResentBytes;
   }
 
   private void checkReceipts() {

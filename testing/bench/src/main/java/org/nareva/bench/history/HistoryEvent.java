@@ -124,15 +124,16 @@ public sealed interface HistoryEvent {
   /** The region answered a Reserve call with a reservation. */
   record OfferReserved(String site, long round, String headerHash) implements SiteObservation {}
 
-  /** The first chunk of an Upload call left. {@code headerHash} is empty if none was reserved. */
-  record UploadStarted(String site, long round, String headerHash, long offset, boolean inLedger)
+  /**
+   * The first chunk of an Upload call left for a replica of {@code group}. {@code headerHash} is
+   * empty if none was reserved.
+   */
+  record UploadStarted(
+      String site, long round, String group, String headerHash, long offset, boolean inLedger)
       implements SiteObservation {}
 
   /** An Upload call ended without a receipt, having sent the bytes up to {@code endOffset}. */
   record UploadInterrupted(String site, long round, long endOffset) implements SiteObservation {}
-
-  /** The site learned of a new assignment of its region. */
-  record RegionMoved(String site, long round, long assignment) implements SiteObservation {}
 
   /** {@code round} is the round that the receipt names. */
   record ReceiptReceived(String site, long round, String payloadHash) implements SiteObservation {}

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.nareva.bench.history.HistoryEvent.HeaderInfo;
 import org.nareva.bench.history.HistoryEvent.HeaderRecorded;
@@ -31,14 +32,15 @@ import org.nareva.bench.history.HistoryEvent.OfferReserved;
 import org.nareva.bench.history.HistoryEvent.OfferSent;
 import org.nareva.bench.history.HistoryEvent.PaymentObserved;
 import org.nareva.bench.history.HistoryEvent.ReceiptReceived;
-import org.nareva.bench.history.HistoryEvent.RegionMoved;
 import org.nareva.bench.history.HistoryEvent.ReleaseDrawn;
 import org.nareva.bench.history.HistoryEvent.SiteStarted;
 import org.nareva.bench.history.HistoryEvent.SpecReceived;
 import org.nareva.bench.history.HistoryEvent.TrainingFailed;
 import org.nareva.bench.history.HistoryEvent.UploadInterrupted;
 import org.nareva.bench.history.HistoryEvent.UploadStarted;
+import org.nareva.config.Address;
 import org.nareva.config.NodeConfig;
+import org.nareva.config.Roster;
 import org.nareva.model.Trainer;
 import org.nareva.model.patient.PatientTrainer;
 import org.nareva.protocol.v1.ChildReport;
@@ -69,10 +71,10 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   private final Recorder recorder;
   private final String site;
   private final LedgerReader ledger;
+  private final UnaryOperator<String> groupByAuthority;
   private final AtomicLong releaseFingerprint = new AtomicLong();
   private volatile List<Integer> releasePrefix = List.of();
   private ByteString lastSpec = ByteString.EMPTY;
-  private long assignment;
   private long grantedRound;
 
   /** The time from which each grant's age counts, by the time of its arrival. */
@@ -94,14 +96,32 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
             config.getSelf().group(),
             config.getPolicy().budget().epsilon(),
             config.getPolicy().budget().delta()),
-        config.getDataDirectory());
+        config.getDataDirectory(),
+        authority -> findGroup(config, Address.parse(authority)));
   }
 
-  SiteObserver(Recorder recorder, SiteStarted start, Path dataDirectory) {
+  SiteObserver(
+      Recorder recorder,
+      SiteStarted start,
+      Path dataDirectory,
+      UnaryOperator<String> groupByAuthority) {
+    this.groupByAuthority = groupByAuthority;
     this.recorder = recorder;
     site = start.site();
     ledger = new LedgerReader(dataDirectory);
     recorder.append(start);
+  }
+
+  private static String findGroup(NodeConfig config, Address address) {
+    Roster roster = config.getRoster();
+    return roster.getHostIds(config.getSelf().group()).stream()
+        .filter(
+            group ->
+                roster.getReplicas(group).stream()
+                    .map(config::getApiDialAddress)
+                    .anyMatch(address::equals))
+        .findAny()
+        .orElseThrow(() -> new IllegalStateException("no host of the region is at " + address));
   }
 
   /** Returns {@code trainer} with the {@link Marker} planted in each raw update. */
@@ -143,7 +163,7 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   @Override
   public <Q, R> ClientCall<Q, R> interceptCall(
       MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
-    return new ObservedCall<>(next.newCall(method, options));
+    return new ObservedCall<>(next.newCall(method, options), next.authority());
   }
 
   private void recordEvent(SiteEvent event) throws IOException {
@@ -208,6 +228,7 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
         new UploadStarted(
             site,
             chunk.getRound(),
+            groupByAuthority.apply(call.authority),
             header == null ? "" : Documents.computeHash(header.getBody()),
             chunk.getOffset(),
             header != null && isInLedger(header)));
@@ -240,10 +261,6 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
     if (response instanceof RoundView view) {
       if (view.getGrant().getValidityMillis() > 0) {
         recordGrant(view.getGrant());
-      }
-      if (view.getAssignment().getNumber() > assignment) {
-        assignment = view.getAssignment().getNumber();
-        recorder.append(new RegionMoved(site, view.getRound(), assignment));
       }
       if (!view.getSpec().isEmpty() && !view.getSpec().equals(lastSpec)) {
         lastSpec = view.getSpec();
@@ -283,13 +300,15 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
 
   /** The fields are guarded by the observer's lock. */
   private final class ObservedCall<Q, R> extends SimpleForwardingClientCall<Q, R> {
+    private final String authority;
     private @Nullable Signed header;
     private boolean uploading;
     private long round;
     private long endOffset;
 
-    ObservedCall(ClientCall<Q, R> delegate) {
+    ObservedCall(ClientCall<Q, R> delegate, String authority) {
       super(delegate);
+      this.authority = authority;
     }
 
     @Override

@@ -18,11 +18,13 @@ final class MockCalls {
 
   static <Q, R> void runClientCall(
       ClientInterceptor interceptor,
+      String authority,
       MethodDescriptor<Q, R> method,
       List<Q> requests,
       @Nullable R response) {
     ClientCall<Q, R> call =
-        interceptor.interceptCall(method, CallOptions.DEFAULT, new MockChannel(response));
+        interceptor.interceptCall(
+            method, CallOptions.DEFAULT, new MockChannel(authority, response));
     call.start(new ClientCall.Listener<>() {}, new Metadata());
     requests.forEach(call::sendMessage);
     call.halfClose();
@@ -51,15 +53,17 @@ final class MockCalls {
   }
 
   private static final class MockChannel extends Channel {
+    private final String authority;
     private final @Nullable Object response;
 
-    MockChannel(@Nullable Object response) {
+    MockChannel(String authority, @Nullable Object response) {
+      this.authority = authority;
       this.response = response;
     }
 
     @Override
     public String authority() {
-      return "mock";
+      return authority;
     }
 
     @Override

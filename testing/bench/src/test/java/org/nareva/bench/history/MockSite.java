@@ -23,6 +23,7 @@ import org.nareva.bench.history.HistoryEvent.SiteStarted;
 import org.nareva.masking.Keystream;
 import org.nareva.privacy.Release;
 import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.Assignment;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Grant;
 import org.nareva.protocol.v1.GrantRequest;
@@ -48,6 +49,7 @@ final class MockSite implements AutoCloseable {
   private final Path dataDirectory;
   private final ServerObserver region;
   private final Connection ledger;
+  private String assigneeId;
   private SiteObserver observer;
   private long totalSpent;
   private int drawCount;
@@ -56,6 +58,7 @@ final class MockSite implements AutoCloseable {
   MockSite(Recorder recorder, String id, String regionId, Path directory)
       throws IOException, SQLException {
     this.recorder = recorder;
+    assigneeId = regionId;
     start = new SiteStarted(id, regionId, BUDGET.epsilon(), BUDGET.delta());
     dataDirectory = Files.createDirectories(directory.resolve(id));
     region = new ServerObserver(recorder, regionId + "-replica-0", false, () -> id);
@@ -205,11 +208,7 @@ final class MockSite implements AutoCloseable {
   }
 
   private static boolean isInterrupted(Scenario scenario) {
-    return List.of(
-            Scenario.UPLOAD_RESUMED,
-            Scenario.UPLOAD_RESTARTED,
-            Scenario.UPLOAD_RESTARTED_AFTER_REGION_WIPED)
-        .contains(scenario);
+    return scenario == Scenario.UPLOAD_RESUMED || scenario.name().startsWith("UPLOAD_RESTARTED");
   }
 
   private void poll(Spec spec) {
@@ -223,8 +222,21 @@ final class MockSite implements AutoCloseable {
   }
 
   private void upload(MockRound round, Draft draft) {
+    if (round.scenario() == Scenario.UPLOAD_RESTARTED_AFTER_EARLIER_MOVE) {
+      assigneeId = "region-1";
+      var assignment = Assignment.newBuilder().setNumber(1).setStandbyId(assigneeId);
+      RoundView view =
+          RoundView.newBuilder().setRound(round.number()).setAssignment(assignment).build();
+      call(AggregatorGrpc.getSubscribeMethod(), List.of(ChildReport.getDefaultInstance()), view);
+    }
     if (isInterrupted(round.scenario())) {
-      call(AggregatorGrpc.getUploadMethod(), round.createChunks(draft.payload(), 0), null);
+      interruptUpload(round, draft);
+    }
+    if (round.scenario() == Scenario.UPLOAD_RESTARTED_AT_STANDBY) {
+      assigneeId = "region-1";
+    } else if (round.scenario() == Scenario.UPLOAD_RESTARTED_TWICE_AT_STANDBY) {
+      assigneeId = "region-1";
+      interruptUpload(round, draft);
     }
     int offset =
         round.scenario() == Scenario.UPLOAD_RESUMED ? draft.payload().size() - (2 << 20) : 0;
@@ -236,8 +248,12 @@ final class MockSite implements AutoCloseable {
     call(AggregatorGrpc.getUploadMethod(), round.createChunks(draft.payload(), offset), receipt);
   }
 
+  private void interruptUpload(MockRound round, Draft draft) {
+    call(AggregatorGrpc.getUploadMethod(), round.createChunks(draft.payload(), 0), null);
+  }
+
   private <Q, R> void call(MethodDescriptor<Q, R> method, List<Q> requests, @Nullable R response) {
-    MockCalls.runClientCall(observer, method, requests, response);
+    MockCalls.runClientCall(observer, assigneeId, method, requests, response);
     MockCalls.runServerCall(region, method, requests, response);
   }
 
@@ -250,7 +266,7 @@ final class MockSite implements AutoCloseable {
   }
 
   private void restart() {
-    observer = new SiteObserver(recorder, start, dataDirectory);
+    observer = new SiteObserver(recorder, start, dataDirectory, authority -> authority);
   }
 
   private void commit(Draft draft) throws SQLException {

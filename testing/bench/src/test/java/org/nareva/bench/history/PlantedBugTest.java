@@ -90,16 +90,6 @@ class PlantedBugTest {
   }
 
   @Test
-  void liftsResendLimitOnlyForARegionThatMovedInThatRound() throws Exception {
-    List<HistoryEntry> history = new ArrayList<>(runScenario(Scenario.UPLOAD_RESTARTED));
-    appendEvent(history, new HistoryEvent.RegionMoved("region-0-site-0", 1, 1));
-    assertThat(findRules(history)).containsExactly("upload_restarted");
-
-    appendEvent(history, new HistoryEvent.RegionMoved("region-0-site-0", 2, 2));
-    assertThat(findRules(history)).isEmpty();
-  }
-
-  @Test
   void liftsResendLimitOnlyForCorruptedPayload() throws Exception {
     List<HistoryEntry> history = new ArrayList<>(runScenario(Scenario.UPLOAD_RESTARTED));
     String replica = "region-0-replica-0";
