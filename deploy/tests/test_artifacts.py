@@ -81,17 +81,13 @@ def test_archive_checks_a_site(release: Path, tmp_path: Path) -> None:
     assert "OK    ledger" in run_command(launcher, "doctor", site, "--timeout=1", status=1)
 
 
-def test_python_package_installs_with_every_module(release: Path, tmp_path: Path) -> None:
-    source = release / "clients/python"
-    options = ["--no-index", "--no-deps", "--no-build-isolation", "--target", tmp_path]
-    run_command(sys.executable, "-m", "pip", "install", *options, source)
+def test_python_package_installs_every_file(release: Path, tmp_path: Path) -> None:
+    def list_files(directory: Path) -> set[Path]:
+        return {file.relative_to(directory) for file in (directory / "nareva").rglob("*.*")}
 
-    run_command(
-        sys.executable,
-        "-c",
-        "import importlib, nareva, pkgutil\n"
-        "for each in pkgutil.walk_packages(nareva.__path__, 'nareva.'):\n"
-        "    importlib.import_module(each.name)",
-        cwd=tmp_path,
-    )
-    assert (tmp_path / "nareva/py.typed").exists()
+    source = release / "clients/python"
+    options = ["--no-index", "--no-deps", "--no-build-isolation", "--no-compile"]
+    run_command(sys.executable, "-m", "pip", "install", *options, "--target", tmp_path, source)
+
+    assert list_files(tmp_path) == list_files(source / "src")
+    run_command(sys.executable, "-c", "from nareva import flower, reader, trainer", cwd=tmp_path)

@@ -86,7 +86,7 @@ def enrol_federation(machine: Machine) -> None:
 
 
 def test_install_run_upgrade_and_purge(machine: Machine) -> None:
-    machine.run_script("apt-get install -y /srv/nareva.deb")
+    machine.run_script("mount -o remount,noexec /tmp; apt-get install -y /srv/nareva.deb")
     assert machine.list_states(UNITS) == ["inactive"] * 4
     machine.run_script("/usr/lib/nareva/jre/bin/keytool -list -cacerts | grep trustedCertEntry")
     enrol_federation(machine)

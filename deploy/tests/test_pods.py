@@ -8,8 +8,10 @@ import re
 import shutil
 import subprocess
 import urllib.request
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -118,14 +120,16 @@ class Cluster:
         ports = {port["name"]: port["containerPort"] for port in container["ports"]}
         url = f"http://127.0.0.1:{ports[request['port']]}{request['path']}"
         try:
-            urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=5).close()
+            urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+                url, timeout=5
+            ).close()
         except OSError:
             return False
         return True
 
     def wait_for_nodes(self) -> None:
         for name in NODES:
-            wait_until(lambda name=name: self.passes_probe(name, "readinessProbe"), name)  # type: ignore[misc]
+            wait_until(partial(self.passes_probe, name, "readinessProbe"), name)
             assert self.passes_probe(name, "livenessProbe")
 
     def wait_for_version(self) -> None:
@@ -140,6 +144,14 @@ class Cluster:
         def run_nareva(*arguments: object) -> str:
             return run_command(self.launcher, *arguments, cwd=self.directory)
 
+        def run_for_nodes(command: str, get_arguments: Callable[[str], list[str]]) -> None:
+            with ThreadPoolExecutor(4) as pool:
+                for result in [
+                    pool.submit(run_nareva, "enrol", command, f"nodes/{name}", *get_arguments(name))
+                    for name in options
+                ]:
+                    result.result()
+
         key = re.findall("[0-9a-f]{64}", run_nareva("roster", "keygen", "root.key"))[0]
         options = {"operator": ["--role=operator"]}
         for index in range(8):
@@ -149,15 +161,13 @@ class Cluster:
             options[name] = [f"--{key}={node[key]}" for key in ("role", "region") if key in node]
             options[name] += [f"--address=127.0.0.1:{node['port']}", "--listen-host=0.0.0.0"]
             options[name] += ["--data-directory=/var/lib/nareva"]
-        for name, each in options.items():
-            run_nareva(
-                "enrol", "request", f"nodes/{name}", "--id", name, "--root-public-key", key, *each
-            )
+        run_for_nodes(
+            "request", lambda name: ["--id", name, "--root-public-key", key, *options[name]]
+        )
         (self.directory / "federation.toml").write_text(SETTINGS)
         sign = "roster sign --root-key root.key --settings federation.toml -o roster --add"
         run_nareva(*sign.split(), *self.directory.glob("nodes/*/*.request"))
-        for name in options:
-            run_nareva("enrol", "install", f"nodes/{name}", "roster")
+        run_for_nodes("install", lambda _: ["roster"])
 
 
 @pytest.fixture
