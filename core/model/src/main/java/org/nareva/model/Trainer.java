@@ -1,7 +1,7 @@
 package org.nareva.model;
 
 import java.util.Optional;
-import org.nareva.model.patient.PatientTrainer;
+import org.nareva.model.patient.SumTrainer;
 import org.nareva.records.TimeBudget;
 import org.nareva.tensors.FloatTensors;
 
@@ -27,7 +27,7 @@ public interface Trainer {
   /**
    * Returns the trainer that clips each patient with this product's code, if this is or wraps one.
    */
-  default Optional<PatientTrainer> findPatientTrainer() {
+  default Optional<SumTrainer> findSumTrainer() {
     return Optional.empty();
   }
 }

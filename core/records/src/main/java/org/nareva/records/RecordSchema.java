@@ -194,11 +194,17 @@ public record RecordSchema(
     return Stream.of(categorical, numeric, codeLists).flatMap(List::stream).toList();
   }
 
-  /** Returns the label, a feature or a subgroup's column that is not among {@code columns}. */
-  public Optional<String> findColumnOutside(List<String> columns) {
-    Set<String> names = normalizeNames(columns);
+  /** Returns the label, the features and the subgroups' columns. */
+  public List<String> listColumns() {
     return Stream.of(List.of(label), listFeatureColumns(), listSubgroups().keySet())
         .flatMap(Collection::stream)
+        .toList();
+  }
+
+  /** Returns one of {@code columns} that no name in {@code listed} denotes. */
+  public static Optional<String> findUnlistedColumn(List<String> columns, List<String> listed) {
+    Set<String> names = normalizeNames(listed);
+    return columns.stream()
         .filter(column -> !names.contains(CellText.normalizeColumnName(column)))
         .findFirst();
   }

@@ -21,6 +21,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 import org.jspecify.annotations.Nullable;
+import org.nareva.model.analysis.Analysis;
 import org.nareva.privacy.SizeClasses;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Revocation;
@@ -97,6 +98,7 @@ public final class Roster {
   private final @Nullable Task task;
   private final boolean isTaskAuthorized;
   private final Cache<Signed, Roster> taskViews;
+  private final Supplier<Optional<Analysis>> analysis = Suppliers.memoize(this::parseAnalysis);
   private final Supplier<Optional<String>> taskConflict =
       Suppliers.memoize(this::computeTaskConflict);
 
@@ -209,6 +211,24 @@ public final class Roster {
     return task == null ? TaskKind.TRAINING : task.getKind();
   }
 
+  /**
+   * Returns the parameters of the selected task, if that has one round.
+   *
+   * @throws ConfigException if they are invalid
+   */
+  public Optional<Analysis> findAnalysis() {
+    return analysis.get();
+  }
+
+  private Optional<Analysis> parseAnalysis() {
+    return findTask().flatMap(selected -> selected.parseAnalysis(settings));
+  }
+
+  /** Returns the column that identifies a patient in every task, if the roster names one. */
+  public Optional<String> findPatientId() {
+    return Optional.ofNullable(base.settings.records()).map(RecordSchema::patientId);
+  }
+
   /** Returns whether the root, or an operator of this roster, has signed the selected task. */
   public boolean isTaskAuthorized() {
     return isTaskAuthorized;
@@ -239,6 +259,7 @@ public final class Roster {
           settings.dimension(),
           limit);
       requireRosterPatientId();
+      findAnalysis().ifPresent(this::requireNoPatientId);
       settings.requireCalibration(sizeClasses);
       return Optional.empty();
     } catch (ConfigException e) {
@@ -252,13 +273,22 @@ public final class Roster {
     if (settings.unit() != PrivacyUnit.PATIENT || own == null) {
       return;
     }
-    RecordSchema shared = base.settings.records();
-    String expected = shared == null ? null : shared.patientId();
+    String expected = findPatientId().orElse(null);
     ConfigException.require(
         expected != null && expected.equals(own.patientId()),
         "the task's records.patient_id is \"%s\", but the roster's is %s",
         String.valueOf(own.patientId()),
         expected == null ? "not set" : "\"" + expected + "\"");
+  }
+
+  private void requireNoPatientId(Analysis parameters) {
+    findPatientId()
+        .filter(
+            id -> RecordSchema.findUnlistedColumn(List.of(id), parameters.listColumns()).isEmpty())
+        .ifPresent(
+            id -> {
+              throw new ConfigException("the column \"" + id + "\" is the patient id");
+            });
   }
 
   private void validate() {

@@ -3,6 +3,7 @@ package org.nareva.config;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,8 @@ public record Settings(
   private static final int MAX_FILE_TASK_DIMENSION = 1 << 22;
 
   private static final int MAX_HEAP_TASK_DIMENSION = 1 << 17;
+
+  private static final Duration ONE_ROUND_RETRY_PERIOD = Duration.ofSeconds(5);
 
   public static final Budget DEFAULT_BUDGET = new Budget(3, 1e-6, 2160);
   public static final double DEFAULT_FLOOR_FRACTION = 2.0 / 3;
@@ -165,6 +168,25 @@ public record Settings(
         training,
         records,
         schedule,
+        initialModelSha256,
+        unit,
+        wideSums);
+  }
+
+  /** Returns these settings for a task that spends {@code share} of the cap in one round. */
+  public Settings forOneRound(double share) {
+    return new Settings(
+        dimension,
+        new Budget(budget.epsilon(), budget.delta(), 1, share),
+        minSites,
+        floorFraction,
+        clipNorm,
+        serverRate,
+        optimizer,
+        training,
+        records,
+        new Schedule(
+            ONE_ROUND_RETRY_PERIOD, schedule.deadline(), schedule.grace(), null, null, 0, false),
         initialModelSha256,
         unit,
         wideSums);

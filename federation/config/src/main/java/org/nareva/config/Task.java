@@ -2,7 +2,9 @@ package org.nareva.config;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
+import org.nareva.model.analysis.Analysis;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.TaskDefinition;
 import tools.jackson.core.JacksonException;
@@ -45,6 +47,18 @@ public record Task(Signed signed, TaskDefinition definition) {
       Settings settings,
       JsonNode parameters,
       long firstRound) {
+    return sign(operator, id, kind, settings, parameters, firstRound, /* ignoresPause= */ false);
+  }
+
+  /** {@code ignoresPause} lets a one-round task run while an operator has paused training. */
+  public static Task sign(
+      NodeConfig operator,
+      String id,
+      TaskKind kind,
+      Settings settings,
+      JsonNode parameters,
+      long firstRound,
+      boolean ignoresPause) {
     TaskDefinition definition =
         TaskDefinition.newBuilder()
             .setFederation(operator.getRoster().getFederation())
@@ -54,6 +68,7 @@ public record Task(Signed signed, TaskDefinition definition) {
             .setSettingsJson(Mappers.JSON.writeValueAsString(settings))
             .setParametersJson(parameters.toString())
             .setFirstRound(firstRound)
+            .setIgnoresPause(ignoresPause)
             .build();
     return parse(operator.getIdentity().sign(DOMAIN, definition));
   }
@@ -72,7 +87,9 @@ public record Task(Signed signed, TaskDefinition definition) {
       ConfigException.require(
           task.getParameters().isObject() && task.definition.getFirstRound() > 0,
           "the task's parameters or first_round are invalid");
-      var _ = task.getKind();
+      ConfigException.require(
+          task.getKind().isOneRound() || !task.definition.getIgnoresPause(),
+          "only a one-round task can ignore a pause");
       return task;
     } catch (InvalidProtocolBufferException | JacksonException e) {
       throw new ConfigException("the task's definition cannot be parsed", e);
@@ -101,6 +118,25 @@ public record Task(Signed signed, TaskDefinition definition) {
 
   public JsonNode getParameters() {
     return Mappers.JSON.readTree(definition.getParametersJson());
+  }
+
+  /** {@code settings} are this task's. Returns nothing for a training task. */
+  Optional<Analysis> parseAnalysis(Settings settings) {
+    if (!getKind().isOneRound()) {
+      return Optional.empty();
+    }
+    try {
+      Analysis analysis = getKind().parseAnalysis(settings, getParameters());
+      ConfigException.require(
+          settings.budget().plannedRounds() == 1 && analysis.getLength() <= settings.dimension(),
+          "task %s needs planned_rounds 1 and a dimension of at least %d",
+          getId(),
+          analysis.getLength());
+      return Optional.of(analysis);
+    } catch (JacksonException | IllegalArgumentException e) {
+      throw new ConfigException(
+          "task " + getId() + " has invalid parameters: " + e.getMessage(), e);
+    }
   }
 
   /** A renewal of the operator's keys keeps its tasks. A revocation or a removal ends them. */

@@ -2,6 +2,8 @@ package org.nareva.config;
 
 import java.util.List;
 import java.util.Locale;
+import org.nareva.model.analysis.Analysis;
+import tools.jackson.databind.JsonNode;
 
 /**
  * What a task computes. A kind is two functions, each a switch over this type: {@code
@@ -9,7 +11,28 @@ import java.util.Locale;
  * aggregate into a version, for the national tier and the auditor.
  */
 public enum TaskKind {
-  TRAINING;
+  TRAINING,
+  STATISTICS,
+  EVALUATION;
+
+  /** Returns whether such a task has one round, whose version is an {@code AnalysisResult}. */
+  public boolean isOneRound() {
+    return this != TRAINING;
+  }
+
+  /**
+   * Parses the untrusted parameters of a one-round task.
+   *
+   * @throws IllegalArgumentException or {@link ConfigException} if they are invalid
+   */
+  public Analysis parseAnalysis(Settings settings, JsonNode parameters) {
+    switch (this) {
+      case TRAINING -> throw new ConfigException("a training task has no analysis");
+      case STATISTICS -> throw new ConfigException("this release has no statistics");
+      case EVALUATION -> throw new ConfigException("this release has no evaluation");
+    }
+    throw new AssertionError(this);
+  }
 
   static TaskKind parse(String name) {
     for (TaskKind kind : values()) {

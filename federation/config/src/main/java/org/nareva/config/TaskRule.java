@@ -1,6 +1,7 @@
 package org.nareva.config;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -81,6 +82,8 @@ public record TaskRule(
   /** Returns a column that {@code task} reads and this rule does not list. */
   public Optional<String> findUnlistedColumn(Roster task) {
     RecordSchema schema = task.getSettings().records();
-    return columns == null || schema == null ? Optional.empty() : schema.findColumnOutside(columns);
+    List<String> read = new ArrayList<>(schema == null ? List.of() : schema.listColumns());
+    task.findAnalysis().ifPresent(analysis -> read.addAll(analysis.listColumns()));
+    return columns == null ? Optional.empty() : RecordSchema.findUnlistedColumn(read, columns);
   }
 }

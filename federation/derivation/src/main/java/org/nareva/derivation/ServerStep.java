@@ -4,10 +4,11 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nareva.config.Optimizer;
+import org.nareva.config.PrivacyUnit;
 import org.nareva.config.Roster;
 import org.nareva.config.Settings;
-import org.nareva.config.TaskKind;
 import org.nareva.derivation.DeltaOptimizer.ModelPaths;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.SiteHeader;
@@ -43,7 +44,7 @@ public final class ServerStep {
   private static final double FAILURE_DEVIATIONS = 3;
   private static final double MIN_TRAINED_FRACTION = 1e-6;
 
-  private final TaskKind kind;
+  private final @Nullable AnalysisStep analysis;
   private final Settings settings;
   private final IntSource aggregate;
   private final double rosterWeight;
@@ -53,7 +54,7 @@ public final class ServerStep {
   private final int siteCount;
 
   private ServerStep(
-      TaskKind kind,
+      @Nullable AnalysisStep analysis,
       Settings settings,
       int mechanism,
       double rosterWeight,
@@ -61,7 +62,7 @@ public final class ServerStep {
       IntSource aggregate,
       int siteCount,
       Turnout listedTurnout) {
-    this.kind = kind;
+    this.analysis = analysis;
     this.settings = settings;
     this.mechanism = mechanism;
     this.rosterWeight = rosterWeight;
@@ -84,7 +85,7 @@ public final class ServerStep {
             .reduce(0, Double::sum);
     Settings settings = spec.getRoster().getSettings();
     return new ServerStep(
-        spec.getRoster().getTaskKind(),
+        spec.getRoster().findAnalysis().map(found -> new AnalysisStep(spec, found)).orElse(null),
         settings,
         spec.getMessage().getMechanism(),
         roster.getTotalWeight(),
@@ -123,7 +124,7 @@ public final class ServerStep {
       double rosterWeight,
       long remainingRounds) {
     return new ServerStep(
-        TaskKind.TRAINING,
+        /* analysis= */ null,
         settings,
         RoundSpec.selectMechanism(settings),
         rosterWeight,
@@ -134,16 +135,22 @@ public final class ServerStep {
   }
 
   /**
-   * Returns whether a step of {@code mechanism} from {@code previousState} is {@link #applyDelta}.
+   * Returns whether a step of {@code mechanism} from {@code previousState} is {@link #applyDelta}
+   * in the task that {@code task} selects.
    */
-  public static boolean producesDelta(Settings settings, int mechanism, TensorInfo previousState) {
+  public static boolean producesDelta(Roster task, int mechanism, TensorInfo previousState) {
+    return !task.getTaskKind().isOneRound()
+        && trainsByDelta(task.getSettings(), mechanism, previousState);
+  }
+
+  private static boolean trainsByDelta(Settings settings, int mechanism, TensorInfo previousState) {
     return mechanism >= RoundSpec.PATIENT_MECHANISM
         && SuppliedModel.usesDeltas(settings)
         && DeltaOptimizer.acceptsState(previousState);
   }
 
   public boolean producesDelta(TensorInfo previousState) {
-    return producesDelta(settings, mechanism, previousState);
+    return analysis == null && trainsByDelta(settings, mechanism, previousState);
   }
 
   /**
@@ -224,16 +231,21 @@ public final class ServerStep {
 
   /** As {@link #apply(Path)}. Overwrites the values of {@code previousState}. */
   public Checkpoint apply(FloatTensors previousState) throws IOException {
-    return switch (kind) {
-      case TRAINING -> applyTraining(previousState);
-    };
-  }
-
-  private Checkpoint applyTraining(FloatTensors previousState) throws IOException {
     RotatedTotal.ScaledValues total =
         calibration.sumRange() == SumRange.ROTATED
             ? new RotatedTotal(aggregate).restoreAll()
             : new RotatedTotal.ScaledValues(aggregate.toArray(), 1);
+    if (analysis == null) {
+      return applyTraining(previousState, total);
+    }
+    boolean hasFailedSites =
+        settings.unit() == PrivacyUnit.HOSPITAL
+            && estimateTrainedFraction(calibration, total.values(), siteCount) < 1;
+    return analysis.createResult(total, siteCount, hasFailedSites);
+  }
+
+  private Checkpoint applyTraining(FloatTensors previousState, RotatedTotal.ScaledValues total)
+      throws IOException {
     int[] sums = total.values();
     var step =
         new ServerOptimizer.Step(

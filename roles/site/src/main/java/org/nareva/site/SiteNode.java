@@ -195,6 +195,8 @@ public final class SiteNode implements AutoCloseable {
   public static Trainer createTrainer(NodeConfig config, SnapshotStore store) throws IOException {
     return switch (config.getRoster().getTaskKind()) {
       case TRAINING -> createModelTrainer(config, store);
+      case STATISTICS -> throw new ConfigException("this release has no statistics");
+      case EVALUATION -> throw new ConfigException("this release has no evaluation");
     };
   }
 

@@ -94,7 +94,9 @@ final class ImportCommand implements Callable<Integer> {
     for (Task task : TaskDirectories.listTasks(config)) {
       NodeConfig selected = config.selectTask(task);
       var store = new SnapshotStore(selected);
-      if (selected.getRoster().getSettings().records() == null && selected.getTrainer().isEmpty()) {
+      if (selected.getRoster().getSettings().records() == null
+          && selected.getTrainer().isEmpty()
+          && !selected.getRoster().getTaskKind().isOneRound()) {
         continue; // The site has left this task, or declines it.
       }
       try {

@@ -57,7 +57,9 @@ public final class TaskAddition {
             + Math.max(
                 plan.status().getNationalGroup().round(),
                 plan.status().tasks().stream().mapToLong(TaskSummary::roundCount).sum());
-    Task task = Task.sign(operator, file.id(), kind, file.settings(), parameters, nextRound);
+    boolean ignoresPause = kind.isOneRound() && plan.isPaused();
+    Task task =
+        Task.sign(operator, file.id(), kind, file.settings(), parameters, nextRound, ignoresPause);
     operator.getRoster().selectTask(task.signed()).requireValidTask();
     byte[] requestId = new byte[Versions.REQUEST_ID_SIZE];
     new SecureRandom().nextBytes(requestId);

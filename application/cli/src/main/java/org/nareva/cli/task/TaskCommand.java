@@ -22,6 +22,7 @@ import picocli.CommandLine.Spec;
     subcommands = {
       AddTaskCommand.class,
       TaskCommand.ListTasks.class,
+      ResultCommand.class,
       PlanTasksCommand.class,
       ChangeTaskCommand.Pause.class,
       ChangeTaskCommand.Resume.class,

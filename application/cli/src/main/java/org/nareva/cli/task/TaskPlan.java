@@ -69,6 +69,10 @@ public record TaskPlan(Roster roster, FederationStatus status) {
     return Accountant.computeEpsilonForUnits((long) (share * budget.getCap()), budget.delta());
   }
 
+  boolean isPaused() {
+    return Boolean.TRUE.equals(status.paused());
+  }
+
   static String formatShare(double share) {
     return String.format(Locale.ROOT, "%.2f%%", 100 * share);
   }

@@ -1,9 +1,7 @@
 package org.nareva.model.patient;
 
 import java.io.IOException;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.nareva.model.Trainer;
 import org.nareva.privacy.SiteSum;
 import org.nareva.records.CompactRecords;
 import org.nareva.records.EncodedRecord;
@@ -18,7 +16,7 @@ import org.nareva.tensors.InvalidTensorFileException;
  * The built-in trainer under the patient unit. A patient adds either to the round's query or, if
  * held out, to the evaluation of the round's model. Deterministic and thread-safe.
  */
-public final class PatientTrainer implements Trainer {
+public final class PatientTrainer implements SumTrainer {
   /** In clip norms. It makes a code of about 10 patients frequent. */
   private static final double TRIAL_NOISE = 0.5;
 
@@ -34,7 +32,7 @@ public final class PatientTrainer implements Trainer {
     layout = new RoundLayout(records.getDimension(), schema);
   }
 
-  /** Returns, without reading a record, whether {@link #computeSum} accepts {@code model}. */
+  @Override
   public boolean acceptsModel(FloatTensors model) {
     try {
       var _ = FeatureMap.fromModel(model, layout.schema);
@@ -49,22 +47,19 @@ public final class PatientTrainer implements Trainer {
    * Sums over all records, however long that takes: histograms if {@code model} has no encoding
    * yet, and otherwise the gradient and the Hessian.
    */
+  @Override
   public SiteSum computeSum(FloatTensors model) throws IOException {
     Dimensions.requireMatch(model.values(), records.getDimension());
     return computeSum(model, findEncoding(model), records.toCompact());
   }
 
   /** Does the work of both kinds of round, so that its time bounds that of either. */
+  @Override
   public void runTrial(FloatTensors model) throws IOException {
     CompactRecords compact = records.toCompact();
     double[] counts = new double[layout.length];
     computeSum(model, null, compact).addTo(counts);
     var _ = computeSum(model, FeatureEncoding.estimate(layout, counts, TRIAL_NOISE), compact);
-  }
-
-  @Override
-  public Optional<PatientTrainer> findPatientTrainer() {
-    return Optional.of(this);
   }
 
   @Override

@@ -24,6 +24,7 @@ import org.nareva.config.Task;
 import org.nareva.documents.Artifact;
 import org.nareva.documents.TaskIndex;
 import org.nareva.documents.Versions;
+import org.nareva.model.analysis.AnalysisResult;
 import org.nareva.model.evaluation.PrivateEvaluation;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
@@ -39,6 +40,8 @@ final class VersionRoutes implements AutoCloseable {
   private static final Pattern PATH =
       Pattern.compile(
           "/v1/(?:(?<records>records)|(?:tasks/(?<task>[^/]+)/)?models)/(?<version>[^/]+)(?:/(?<file>[^/]+))?/?");
+
+  private static final Pattern RESULT_PATH = Pattern.compile("/v1/tasks/(?<task>[^/]+)/result/?");
 
   /** After an upgrade, versions are served seconds before each replica has the certificate. */
   private static final Duration CERTIFICATE_TIMEOUT = Duration.ofSeconds(12);
@@ -76,6 +79,10 @@ final class VersionRoutes implements AutoCloseable {
       TaskIndex index =
           new TaskVersions(versions).readIndex(versions.getVersion(OptionalLong.empty()));
       return Reply.ofBytes(Reply.JSON, VersionJson.describeTasks(index, config.getRoster()));
+    }
+    Matcher resultPath = RESULT_PATH.matcher(path);
+    if (resultPath.matches()) {
+      return getResult(resultPath.group("task"));
     }
     Matcher matcher = PATH.matcher(path);
     if (!matcher.matches()) {
@@ -207,6 +214,27 @@ final class VersionRoutes implements AutoCloseable {
                             Reason.NOT_FOUND,
                             "version " + Versions.getTaskVersion(version) + " has no evaluation"))
                 .toJson()
+                .getBytes(StandardCharsets.UTF_8);
+          }
+        });
+  }
+
+  private Reply getResult(String taskName) throws IOException, InterruptedException {
+    String taskId = taskName.equals(Task.FIRST_NAME) ? Task.FIRST_ID : taskName;
+    Version version =
+        Versions.parse(getVersion(Optional.of(taskId), OptionalLong.empty()).getRecord());
+    return responses.getReply(
+        Hashes.toHex(version.getWeights().getHash()) + "-result",
+        Reply.JSON,
+        false,
+        () -> {
+          try (FileLease weights = files.leaseFile(version.getWeights())) {
+            return AnalysisResult.findInFile(weights.path())
+                .orElseThrow(
+                    () ->
+                        new RefusedException(
+                            Reason.NOT_FOUND, "task " + taskName + " has no result"))
+                .toString()
                 .getBytes(StandardCharsets.UTF_8);
           }
         });

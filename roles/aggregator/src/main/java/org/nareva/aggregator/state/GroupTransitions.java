@@ -137,7 +137,7 @@ public final class GroupTransitions {
     }
     return state.toBuilder()
         .addVersions(initialize.getVersion())
-        .setPauseCause(initialize.getPaused() ? "start_paused is set" : "")
+        .setPauseCause(initialize.getPaused() ? OperatorTransitions.START_PAUSE_CAUSE : "")
         .build();
   }
 
@@ -147,7 +147,8 @@ public final class GroupTransitions {
       throw new RefusedException(Reason.ROUND_CLOSED, "round " + number + " has already opened");
     }
     boolean inProgress = Rounds.isInProgress(previous);
-    if (tier == Tier.NATIONAL && (inProgress || !state.getPauseCause().isEmpty())) {
+    if (tier == Tier.NATIONAL
+        && (inProgress || Tasks.isStoppedByPause(state, open.getTask().getDefinition()))) {
       throw new RefusedException(
           Reason.ROUND_NOT_READY, "training is paused, or the previous round has not ended");
     }

@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.nareva.aggregator.v1.GroupState;
@@ -74,7 +75,7 @@ public final class OpeningPolicy {
 
   /**
    * Returns the task whose round should open, if the previous round did at {@code openedAtNanos}.
-   * Tasks that are due take turns.
+   * Tasks that are due take turns, but the first attempt of a one-round task precedes them.
    */
   static Optional<String> findDueTask(
       GroupState state,
@@ -82,7 +83,7 @@ public final class OpeningPolicy {
       long openedAtNanos,
       TaskOpenings openings,
       PolicyClock clock) {
-    if (!state.getPauseCause().isEmpty() || !PaidRounds.isBaseVersionServed(state)) {
+    if (!PaidRounds.isBaseVersionServed(state)) {
       return Optional.empty();
     }
     String previousId = state.getRound().getTask().getId();
@@ -91,6 +92,11 @@ public final class OpeningPolicy {
     }
     List<TaskIndex.Entry> tasks = new ArrayList<>(Tasks.getIndex(state).listTasks());
     Collections.rotate(tasks, -1 - Iterables.indexOf(tasks, task -> task.id().equals(previousId)));
+    tasks.sort(
+        Comparator.comparing(
+            task ->
+                !roster.selectTask(task.definition()).getTaskKind().isOneRound()
+                    || !getConsecutiveRefusals(state, roster, task.id()).isEmpty()));
     // A round without a spec cost nothing.
     int periodCount = state.getRound().getSpec().isEmpty() ? 1 : PaidRounds.getPeriodCount(state);
     for (TaskIndex.Entry task : tasks) {
@@ -104,6 +110,7 @@ public final class OpeningPolicy {
                   .multipliedBy(periodCount),
               computeBackoff(getConsecutiveRefusals(state, roster, task.id()).size()));
       if (Tasks.getState(state, roster, task) == TaskState.TASK_RUNNING
+          && !Tasks.isStoppedByPause(state, task.definition())
           && (getPreviousRound(state) == 0
               || openings
                   .findOpening(task)

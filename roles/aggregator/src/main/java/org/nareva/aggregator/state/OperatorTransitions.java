@@ -9,6 +9,9 @@ import org.nareva.protocol.v1.Version;
 
 /** The transitions that an operator requests. A repeated request changes nothing. */
 final class OperatorTransitions {
+  static final String PAUSE_CAUSE = "paused by an operator";
+  static final String START_PAUSE_CAUSE = "start_paused is set";
+
   private OperatorTransitions() {}
 
   static GroupState applyControl(GroupState state, ControlRequest request) {
@@ -17,7 +20,7 @@ final class OperatorTransitions {
     switch (request.getActionCase()) {
       case SET_PAUSED -> {
         if (request.getSetPaused()) {
-          next.setPauseCause("paused by an operator");
+          next.setPauseCause(PAUSE_CAUSE);
         } else {
           next.clearUnservedPaidRounds();
           next.setRetryAfterRound(state.getRound().getNumber());

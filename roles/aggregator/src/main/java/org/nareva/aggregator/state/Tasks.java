@@ -14,6 +14,7 @@ import org.nareva.documents.Versions;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundTask;
+import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.TaskChange;
 import org.nareva.protocol.v1.TaskControls;
 import org.nareva.protocol.v1.TaskState;
@@ -101,6 +102,16 @@ public final class Tasks {
     return state.getTaskControls().getPausedIdsList().contains(task.id())
         ? TaskState.TASK_PAUSED
         : TaskState.TASK_RUNNING;
+  }
+
+  /** Returns whether the federation's pause stops a task. An automatic pause stops every task. */
+  static boolean isStoppedByPause(GroupState state, Signed definition) {
+    return switch (state.getPauseCause()) {
+      case "" -> false;
+      case OperatorTransitions.PAUSE_CAUSE, OperatorTransitions.START_PAUSE_CAUSE ->
+          definition.getBody().isEmpty() || !Task.parse(definition).definition().getIgnoresPause();
+      default -> true;
+    };
   }
 
   static boolean hasReachedLimit(GroupState state, Roster roster, TaskIndex.Entry task) {

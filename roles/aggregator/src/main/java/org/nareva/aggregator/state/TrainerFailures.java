@@ -37,7 +37,7 @@ public final class TrainerFailures {
     return FailureCount.newBuilder()
         .setEstimate(failureSum * calibration.getUnit())
         .setStandardDeviation(calibration.getStandardDeviation(siteCount) * calibration.getUnit())
-        .setBudgetShare(1.0 / budget.plannedRounds())
+        .setBudgetShare(budget.share() / budget.plannedRounds())
         .build();
   }
 

@@ -21,7 +21,7 @@ import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tasks;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.client.Blobs;
-import org.nareva.config.Settings;
+import org.nareva.config.Roster;
 import org.nareva.config.Task;
 import org.nareva.derivation.ModelDescriptions;
 import org.nareva.derivation.ServerStep;
@@ -81,9 +81,8 @@ final class DerivedFiles {
    */
   boolean prepareStep(GroupState state) throws IOException {
     int number = Tasks.getBaseNumber(state);
-    Settings settings =
-        replica.getRoster().selectTask(state.getRound().getTask().getDefinition()).getSettings();
-    if (producesDelta(state, number, settings, RoundSpec.selectMechanism(settings))) {
+    Roster task = replica.getRoster().selectTask(state.getRound().getTask().getDefinition());
+    if (producesDelta(state, number, task, RoundSpec.selectMechanism(task.getSettings()))) {
       deltaModels.prepareStep(state);
       return false;
     }
@@ -98,7 +97,7 @@ final class DerivedFiles {
       throws IOException, InterruptedException {
     int parentNumber = Versions.getParentNumber(version);
     int mechanism = inputs.manifest().getSpec().getMessage().getMechanism();
-    if (producesDelta(state, parentNumber, inputs.roster().getSettings(), mechanism)) {
+    if (producesDelta(state, parentNumber, inputs.roster(), mechanism)) {
       version.mergeFrom(deltaModels.deriveModel(state, parentNumber, inputs));
       return;
     }
@@ -111,16 +110,16 @@ final class DerivedFiles {
 
   /** Every state of a run has the same optimizer, so the nearest one decides. */
   private synchronized boolean producesDelta(
-      GroupState state, int previousNumber, Settings settings, int mechanism) throws IOException {
+      GroupState state, int previousNumber, Roster task, int mechanism) throws IOException {
     Version previous = Rounds.parseVersion(state.getVersions(previousNumber));
     if (previous.hasDelta()) {
       return true;
     }
     if (loadedState != null && loadedState.file().equals(previous.getOptimizerState())) {
-      return ServerStep.producesDelta(settings, mechanism, loadedState.tensors());
+      return ServerStep.producesDelta(task, mechanism, loadedState.tensors());
     }
     try (FileLease base = findBase(state, previousNumber, new ArrayDeque<>())) {
-      return ServerStep.producesDelta(settings, mechanism, TensorFile.readInfo(base.path()));
+      return ServerStep.producesDelta(task, mechanism, TensorFile.readInfo(base.path()));
     }
   }
 

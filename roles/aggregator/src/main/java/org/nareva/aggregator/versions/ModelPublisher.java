@@ -19,6 +19,7 @@ import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tasks;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.client.Blobs;
+import org.nareva.config.Roster;
 import org.nareva.config.Settings;
 import org.nareva.config.Task;
 import org.nareva.documents.OperatorApprovals;
@@ -185,8 +186,12 @@ public final class ModelPublisher {
           "the request needs a source and a request_id of " + Versions.REQUEST_ID_SIZE + " bytes");
     }
     long size = request.getFile().getSize();
-    int dimension =
-        createWriter(replica.getState(), request).getTaskRoster().getSettings().dimension();
+    Roster task = createWriter(replica.getState(), request).getTaskRoster();
+    if (task.getTaskKind().isOneRound() && !request.hasTaskDefinition()) {
+      throw new RefusedException(
+          Reason.MALFORMED, "task " + task.getTaskId() + " has a result, and no models");
+    }
+    int dimension = task.getSettings().dimension();
     long maxSize = Safetensors.computeMaxSize(dimension, Float.BYTES);
     if (request.hasFile() && (size < 1 || size > maxSize)) {
       throw new RefusedException(

@@ -10,7 +10,7 @@ import org.nareva.config.NodeConfig;
 import org.nareva.config.PrivacyUnit;
 import org.nareva.config.Settings;
 import org.nareva.model.Trainer;
-import org.nareva.model.patient.PatientTrainer;
+import org.nareva.model.patient.SumTrainer;
 import org.nareva.records.CsvRecords;
 import org.nareva.records.EncodedRecords;
 import org.nareva.records.Snapshot;
@@ -19,7 +19,7 @@ import org.nareva.site.SiteNode;
 import org.nareva.tensors.FloatTensors;
 
 /** The built-in trainer on a snapshot, whose records it encodes once. */
-public final class SnapshotTrainer implements Trainer, Closeable {
+public final class SnapshotTrainer implements Trainer, SnapshotReader, Closeable {
   private final Snapshot snapshot;
   private final EncodedRecords records;
   private final Trainer trainer;
@@ -46,6 +46,7 @@ public final class SnapshotTrainer implements Trainer, Closeable {
             settings.unit() == PrivacyUnit.PATIENT));
   }
 
+  @Override
   public Snapshot getSnapshot() {
     return snapshot;
   }
@@ -73,8 +74,8 @@ public final class SnapshotTrainer implements Trainer, Closeable {
   }
 
   @Override
-  public Optional<PatientTrainer> findPatientTrainer() {
-    return trainer.findPatientTrainer();
+  public Optional<SumTrainer> findSumTrainer() {
+    return trainer.findSumTrainer();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.nareva.site.records;
 
 import com.google.common.collect.Comparators;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,7 +78,7 @@ public final class SnapshotWatcher implements Runnable {
 
   public static Optional<Snapshot> findSnapshot(Trainer trainer) {
     return switch (trainer) {
-      case SnapshotTrainer builtIn -> Optional.of(builtIn.getSnapshot());
+      case SnapshotReader reader -> Optional.of(reader.getSnapshot());
       case CommandTrainer command -> command.getSnapshot();
       default -> Optional.empty();
     };
@@ -186,8 +187,8 @@ public final class SnapshotWatcher implements Runnable {
       training.replaceTrainer(next);
     } finally {
       Trainer unused = training.getTrainer().equals(next) ? previous : next;
-      if (unused instanceof SnapshotTrainer builtIn) {
-        builtIn.close();
+      if (unused instanceof Closeable records) {
+        records.close();
       }
     }
   }

@@ -21,7 +21,7 @@ import org.nareva.documents.RoundSpec;
 import org.nareva.model.Trainer;
 import org.nareva.model.copies.TrainingCopy;
 import org.nareva.model.hospital.InterceptQuery;
-import org.nareva.model.patient.PatientTrainer;
+import org.nareva.model.patient.SumTrainer;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Reason;
@@ -177,7 +177,7 @@ public final class Training implements AutoCloseable {
   Duration runTrial(TrainingInput model, ReleaseSchedule schedule)
       throws ExecutionException, InterruptedException {
     Roster roster = config.getRoster();
-    Optional<PatientTrainer> trainer = plan.trainer().findPatientTrainer();
+    Optional<SumTrainer> trainer = plan.trainer().findSumTrainer();
     Task<?> task;
     if (roster.getSettings().unit() == PrivacyUnit.HOSPITAL) {
       task = budget -> clipUpdate(model, TrainerTrial.ROUND, budget);
@@ -207,14 +207,14 @@ public final class Training implements AutoCloseable {
       throws IOException, InterruptedException {
     Calibration calibration = spec.getCalibration();
     Duration deadline = config.getRoster().getSettings().schedule().deadline();
-    Optional<PatientTrainer> checker = plan.trainer().findPatientTrainer();
+    Optional<SumTrainer> checker = plan.trainer().findSumTrainer();
     if (checker.isPresent() && !checker.get().acceptsModel(model.loadTensors())) {
       throw new RefusedException(
           Reason.INVALID_MODEL, "the model has a malformed feature encoding");
     }
     Task<RoundedUpdate> task =
         _ -> {
-          Optional<PatientTrainer> trainer = plan.trainer().findPatientTrainer();
+          Optional<SumTrainer> trainer = plan.trainer().findSumTrainer();
           return trainer.isPresent()
               ? Clipping.projectSparseSum(
                   trainer.get().computeSum(model.loadTensors()), calibration, config.getSelf())
@@ -316,9 +316,10 @@ public final class Training implements AutoCloseable {
 
   private RoundedUpdate clipUpdate(TrainingInput model, long round, TimeBudget budget)
       throws Exception {
+    Roster roster = config.getRoster();
     return Clipping.clipUpdate(
         computeUpdate(model, round, budget),
-        config.getRoster().getSettings().clipNorm(),
-        config.getSelf().weight());
+        roster.getSettings().clipNorm(),
+        roster.getTaskKind().isOneRound() ? 1 : config.getSelf().weight());
   }
 }

@@ -40,7 +40,7 @@ import org.nareva.bench.history.HistoryEvent.UploadInterrupted;
 import org.nareva.bench.history.HistoryEvent.UploadStarted;
 import org.nareva.config.NodeConfig;
 import org.nareva.model.Trainer;
-import org.nareva.model.patient.PatientTrainer;
+import org.nareva.model.patient.SumTrainer;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Grant;
 import org.nareva.protocol.v1.Offer;
@@ -124,8 +124,8 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
       }
 
       @Override
-      public Optional<PatientTrainer> findPatientTrainer() {
-        return trainer.findPatientTrainer();
+      public Optional<SumTrainer> findSumTrainer() {
+        return trainer.findSumTrainer();
       }
     };
   }
