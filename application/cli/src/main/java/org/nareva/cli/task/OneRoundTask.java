@@ -1,7 +1,7 @@
 package org.nareva.cli.task;
 
 import com.google.protobuf.ByteString;
-import java.io.BufferedReader;
+import java.io.Console;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
@@ -129,15 +129,13 @@ public record OneRoundTask(CommandSpec spec, ClientOptions client, OneRoundOptio
     }
   }
 
-  private boolean readConfirmation() throws IOException {
-    // A script's standard input may be meant for another command.
-    if (System.console() == null || !System.console().isTerminal()) {
-      return false;
-    }
-    getErr().print("Spend it? [y/N] ");
+  /** Asks only at a terminal, since a script's standard input may be for another command. */
+  @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again.
+  private boolean readConfirmation() {
     getErr().flush();
+    Console console = System.console();
     String answer =
-        new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)).readLine();
+        console != null && console.isTerminal() ? console.readLine("Spend it? [y/N] ") : null;
     return answer != null && List.of("y", "yes").contains(answer.strip().toLowerCase(Locale.ROOT));
   }
 
