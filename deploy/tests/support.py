@@ -36,6 +36,7 @@ def run_command(*arguments: object, status: int | None = 0, **options: Any) -> s
         stderr=subprocess.STDOUT,
         text=True,
         timeout=TIMEOUT_SECONDS,
+        check=False,
         **options,
     )
     assert status in (None, result.returncode), f"{arguments}: {result.stdout}"
