@@ -66,7 +66,15 @@ class MountedVolumeTest {
   void recipeSearchesAVolumeForItsFiles() throws Exception {
     Path export = addLostAndFound(directory.resolve("export"));
 
-    assertThat(runUnprivileged("records", "derive", "fhir", export, "--export-date=2020-01-01", "-o", directory.resolve("r.csv")))
+    assertThat(
+            runUnprivileged(
+                "records",
+                "derive",
+                "fhir",
+                export,
+                "--export-date=2020-01-01",
+                "-o",
+                directory.resolve("r.csv")))
         .contains("the directory has no .ndjson file");
   }
 
