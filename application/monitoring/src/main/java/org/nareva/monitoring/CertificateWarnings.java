@@ -7,13 +7,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.nareva.config.CertificateExpiry;
 import org.nareva.config.HttpsCredentials;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.NodeConfig.Membership;
 import org.slf4j.event.Level;
 
-/** Selects a node's log lines about certificates: each when it first applies, and then daily. */
+/**
+ * Selects a node's log lines about its keys and HTTPS certificate: each when it first applies, and
+ * then daily.
+ */
 public final class CertificateWarnings {
   private static final Duration REPEAT_INTERVAL = Duration.ofDays(1);
 
@@ -38,13 +40,15 @@ public final class CertificateWarnings {
     List<Warning> warnings = new ArrayList<>();
     Membership membership = config.getMembership();
     String selfId = membership.self().id();
-    for (CertificateExpiry expiry : new NodeCertificates(config).listAll()) {
-      if (expiry.needsRenewal(now)) {
-        boolean isOutage = expiry.memberId().equals(selfId) && expiry.isExpired(now);
-        warnings.add(
-            new Warning(isOutage ? Level.ERROR : Level.WARN, expiry.describeWithAdvice(now)));
-      }
-    }
+    config
+        .findHttpsExpiry()
+        .filter(expiry -> expiry.needsRenewal(now))
+        .map(
+            expiry ->
+                new Warning(
+                    expiry.isExpired(now) ? Level.ERROR : Level.WARN,
+                    expiry.describeWithAdvice(now)))
+        .ifPresent(warnings::add);
     config
         .findHttpsCredentials()
         .flatMap(HttpsCredentials::findReloadFailure)
@@ -55,7 +59,7 @@ public final class CertificateWarnings {
       warnings.add(
           new Warning(
               Level.ERROR,
-              "roster %d lists keys for %s that this node cannot read: it is revoked or replaced, or another user ran 'nareva enrol renew'"
+              "roster %d lists keys for %s that this node cannot read: it is revoked or replaced, or another user ran 'nareva enrol rekey'"
                   .formatted(membership.roster().getVersion(), selfId)));
     }
     return warnings;

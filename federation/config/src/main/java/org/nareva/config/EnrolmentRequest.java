@@ -5,9 +5,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.cert.CertificateEncodingException;
-import java.security.cert.X509Certificate;
-import java.time.Instant;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.EnrolmentDocument;
@@ -19,8 +16,7 @@ import org.nareva.protocol.v1.Signed;
  * <p>Its signature proves possession of the keys, not who sent it: the consortium must compare
  * {@code fingerprint} with the sender over another channel.
  */
-public record EnrolmentRequest(
-    Member member, ByteString rootPublicKey, Instant expiry, String fingerprint) {
+public record EnrolmentRequest(Member member, ByteString rootPublicKey, String fingerprint) {
   private static final String DOMAIN = "nareva.enrolment.v1";
   private static final String PEM_TYPE = "NAREVA ENROLMENT REQUEST";
 
@@ -40,17 +36,12 @@ public record EnrolmentRequest(
 
   static void write(Path file, Identity identity, Member member, ByteString rootPublicKey)
       throws IOException {
-    try {
-      EnrolmentDocument document =
-          EnrolmentDocument.newBuilder()
-              .setMember(member.toMessage().toBuilder().clearFormerSigningKeys())
-              .setRootPublicKey(rootPublicKey)
-              .setCertificate(ByteString.copyFrom(identity.getCertificate().getEncoded()))
-              .build();
-      PemFiles.write(file, new PemObject(PEM_TYPE, identity.sign(DOMAIN, document).toByteArray()));
-    } catch (CertificateEncodingException e) {
-      throw new IOException("cannot encode " + file, e);
-    }
+    EnrolmentDocument document =
+        EnrolmentDocument.newBuilder()
+            .setMember(member.toMessage().toBuilder().clearFormerSigningKeys())
+            .setRootPublicKey(rootPublicKey)
+            .build();
+    PemFiles.write(file, new PemObject(PEM_TYPE, identity.sign(DOMAIN, document).toByteArray()));
   }
 
   private static EnrolmentRequest verify(byte[] content)
@@ -58,21 +49,13 @@ public record EnrolmentRequest(
     Signed signed = Signed.parseFrom(content);
     EnrolmentDocument document = EnrolmentDocument.parseFrom(signed.getBody());
     Member member = Member.fromMessage(document.getMember());
-    X509Certificate certificate =
-        Identity.parseCertificate(document.getCertificate().toByteArray());
-    certificate.verify(certificate.getPublicKey());
-    if (!member.verify(DOMAIN, signed)
-        || !member.formerSigningKeys().isEmpty()
-        || !member.certificateHash().equals(Member.computeCertificateHash(certificate))
-        || !certificate.getSubjectX500Principal().getName().equals("CN=" + member.id())) {
-      throw new GeneralSecurityException("the signature or certificate is not the member's");
+    if (!member.verify(DOMAIN, signed) || !member.formerSigningKeys().isEmpty()) {
+      throw new GeneralSecurityException("the signature is not the member's");
     }
     return new EnrolmentRequest(
         member.withKeyMetadata(
-            KeyMetadata.fromCertificate(
-                certificate, member.keyMetadata().renewedCertificateHash())),
+            new KeyMetadata(KeyOrigin.ENROLMENT, member.keyMetadata().replacedSigningKey())),
         document.getRootPublicKey(),
-        certificate.getNotAfter().toInstant(),
         Hashes.toHex(Hashes.compute(signed.getBody())));
   }
 }

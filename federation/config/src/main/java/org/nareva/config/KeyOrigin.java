@@ -5,7 +5,7 @@ public enum KeyOrigin {
   /** A format-1 roster does not record the origin. */
   UNKNOWN,
   /**
-   * By {@code enrol request} or {@code enrol renew}, in the member's own directory, or by {@code
+   * By {@code enrol request} or {@code enrol rekey}, in the member's own directory, or by {@code
    * roster keygen}.
    */
   ENROLMENT,

@@ -1,14 +1,11 @@
 package org.nareva.config;
 
 import com.google.protobuf.ByteString;
-import java.security.cert.CertificateEncodingException;
-import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.nareva.privacy.PatientSum;
-import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.RosterMember;
 import org.nareva.protocol.v1.Signed;
 
@@ -32,7 +29,6 @@ public record Member(
     int maxPatientCount,
     @Nullable Address apiAddress,
     @Nullable Address raftAddress,
-    ByteString certificateHash,
     ByteString signingKey,
     List<ByteString> formerSigningKeys,
     KeyMetadata keyMetadata) {
@@ -81,17 +77,13 @@ public record Member(
 
   /** Returns whether the roster lists exactly the keys of {@code identity} for this member. */
   public boolean hasKeysOf(Identity identity) {
-    return computeCertificateHash(identity.getCertificate()).equals(certificateHash)
-        && identity.getPublicSigningKey().equals(signingKey);
+    return identity.getPublicSigningKey().equals(signingKey);
   }
 
   Member withKeysOf(Identity identity) {
     return fromMessage(
-            toMessage().toBuilder()
-                .setCertificateHash(computeCertificateHash(identity.getCertificate()))
-                .setSigningKey(identity.getPublicSigningKey())
-                .build())
-        .withKeyMetadata(KeyMetadata.fromCertificate(identity.getCertificate(), certificateHash));
+            toMessage().toBuilder().setSigningKey(identity.getPublicSigningKey()).build())
+        .withKeyMetadata(new KeyMetadata(KeyOrigin.ENROLMENT, signingKey));
   }
 
   Member withKeyMetadata(KeyMetadata metadata) {
@@ -100,22 +92,13 @@ public record Member(
 
   /** Returns whether the node that runs as {@code previous} can switch to this entry's keys. */
   boolean isRenewalOf(Member previous) {
-    return keyMetadata.renewedCertificateHash().equals(previous.certificateHash)
+    return keyMetadata.replacedSigningKey().equals(previous.signingKey)
         && Objects.equals(apiAddress, previous.apiAddress)
         && Objects.equals(raftAddress, previous.raftAddress);
   }
 
   public boolean isRevoked() {
     return keyMetadata.origin() == KeyOrigin.REVOCATION;
-  }
-
-  /** Returns the hash by which a roster pins {@code certificate}. */
-  public static ByteString computeCertificateHash(X509Certificate certificate) {
-    try {
-      return Hashes.compute(certificate.getEncoded());
-    } catch (CertificateEncodingException e) {
-      throw new IllegalArgumentException("certificate has no DER encoding", e);
-    }
   }
 
   /** Ids are also directory names, so they hold no separator or dot. */
@@ -134,7 +117,6 @@ public record Member(
         message.getMaxPatients(),
         message.getApiAddress().isEmpty() ? null : Address.parse(message.getApiAddress()),
         message.getRaftAddress().isEmpty() ? null : Address.parse(message.getRaftAddress()),
-        message.getCertificateHash(),
         message.getSigningKey(),
         message.getFormerSigningKeysList(),
         KeyMetadata.fromMessage(message));
@@ -150,7 +132,6 @@ public record Member(
         .setMaxPatients(maxPatientCount)
         .setApiAddress(Objects.toString(apiAddress, ""))
         .setRaftAddress(Objects.toString(raftAddress, ""))
-        .setCertificateHash(certificateHash)
         .setSigningKey(signingKey)
         .addAllFormerSigningKeys(formerSigningKeys)
         .build();

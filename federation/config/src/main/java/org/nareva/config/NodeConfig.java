@@ -67,7 +67,7 @@ public final class NodeConfig {
     Roster roster = state.active().roster();
     Member self = table.get("id").convert(roster::requireMember);
     rosters = new RosterStore(directory, state, self);
-    peers.recordCertificate(self, getIdentity().getCertificate());
+
     apiListenAddress = readListenAddress(table, "api_listen", self.apiAddress());
     raftListenAddress = readListenAddress(table, "raft_listen", self.raftAddress());
     http = self.role().isAggregator() ? table.readTable("http", NodeConfig::readHttp) : null;
@@ -158,7 +158,10 @@ public final class NodeConfig {
     return file;
   }
 
-  /** Returns the current keys, which a renewal changes. Do not keep the result. */
+  /**
+   * Returns the current keys, which {@code enrol rekey} and a roster replace. Do not keep the
+   * result.
+   */
   public Identity getIdentity() {
     return getMembership().identity();
   }
@@ -177,9 +180,10 @@ public final class NodeConfig {
     return rosters.findIdentity(entry);
   }
 
-  public CertificateExpiry getCertificateExpiry() {
-    Identity identity = getIdentity();
-    return CertificateExpiry.of(identity.getId(), identity.getCertificate());
+  /** Returns what generated this node's signing key, even if a format-1 roster lists it. */
+  public KeyOrigin readKeyOrigin() {
+    KeyOrigin listed = getSelf().keyMetadata().origin();
+    return listed == KeyOrigin.UNKNOWN ? directory.readFormat1KeyOrigin(getSelf()) : listed;
   }
 
   public PeerObservations getPeers() {
@@ -245,10 +249,7 @@ public final class NodeConfig {
 
   public Optional<CertificateExpiry> findHttpsExpiry() {
     return findHttpsCredentials()
-        .map(
-            https ->
-                new CertificateExpiry(
-                    getSelf().id(), CertificateExpiry.Kind.HTTPS, https.loadExpiry()));
+        .map(https -> new CertificateExpiry(getSelf().id(), https.loadExpiry()));
   }
 
   public Address getApiDialAddress(Member target) {

@@ -11,7 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -26,8 +26,8 @@ import tools.jackson.databind.node.ObjectNode;
  * The files that make a node a member: its keys, its pinned root and its rosters. Unlike {@link
  * NodeConfig}, it can be opened before a roster lists the node.
  *
- * <p>The first keys are beside {@code node.toml}, and each renewal adds a directory {@code keys-N}.
- * The roster selects which are in use, so no key file is ever overwritten.
+ * <p>The first keys are beside {@code node.toml}, and each {@code enrol rekey} adds a directory
+ * {@code keys-N}. The roster selects which are in use, so no key file is ever overwritten.
  */
 public final class NodeDirectory {
   private static final String ROSTER_FILE_NAME = "roster";
@@ -66,11 +66,10 @@ public final class NodeDirectory {
   }
 
   /** Writes new keys, {@code node.toml} and a signing request into a new or empty directory. */
-  public static Path create(Path path, NodePlan node, ByteString rootPublicKey, Instant expiry)
-      throws IOException {
+  public static Path create(Path path, NodePlan node, ByteString rootPublicKey) throws IOException {
     ConfigFiles.requireEmpty(path);
-    Identity identity = Identity.generate(node.id(), expiry);
-    Member member = node.createMember(identity);
+    Identity identity = Identity.generate(node.id());
+    Member member = node.createMember(identity, KeyOrigin.ENROLMENT);
     ObjectNode table = NodeToml.createTable(node, Path.of(ROSTER_FILE_NAME), rootPublicKey);
     Path requestFile = saveKeys(path, identity, member, rootPublicKey);
     if (node.role() == Role.KEY_HOLDER) {
@@ -82,7 +81,7 @@ public final class NodeDirectory {
   }
 
   /** Writes further keys and returns their signing request. The current keys stay in use. */
-  public Path renewKeys(Instant expiry) throws IOException {
+  public Path renewKeys() throws IOException {
     Member self = loadRoster().requireMember(id);
     // The highest number is always the newest, since administrators delete the older ones.
     int number =
@@ -92,7 +91,7 @@ public final class NodeDirectory {
                 .map(name -> Ints.tryParse(name.substring(KEY_DIRECTORY_PREFIX.length())))
                 .filter(Objects::nonNull)
                 .reduce(1, Math::max);
-    Identity identity = Identity.generate(id, expiry);
+    Identity identity = Identity.generate(id);
     return saveKeys(
         path.resolve(KEY_DIRECTORY_PREFIX + number),
         identity,
@@ -279,11 +278,40 @@ public final class NodeDirectory {
     return identity;
   }
 
-  /** Reads only certificates, because administrators delete former private keys. */
   private Optional<Path> findKeyDirectory(Member self) {
     return Stream.concat(listRenewalDirectories().stream(), Stream.of(path))
-        .filter(directory -> Identity.hasCertificateOf(directory, self))
+        .filter(directory -> readPublicKey(directory).equals(self.signingKey()))
         .findFirst();
+  }
+
+  /** A request still names the key if its file is deleted or damaged. Otherwise returns empty. */
+  private ByteString readPublicKey(Path directory) {
+    try {
+      return Identity.load(id, directory).getPublicSigningKey();
+    } catch (ConfigException _) {
+      try {
+        return EnrolmentRequest.read(EnrolmentRequest.getFile(directory, id)).member().signingKey();
+      } catch (ConfigException _) {
+        return ByteString.EMPTY;
+      }
+    }
+  }
+
+  /**
+   * Returns the origin of a key that a format-1 roster lists. That format stored a certificate
+   * beside the key, and exactly those of {@code init} have no expiry.
+   */
+  KeyOrigin readFormat1KeyOrigin(Member self) {
+    try {
+      X509Certificate certificate =
+          PemFiles.read(
+              findKeyDirectory(self).orElse(path).resolve("tls.crt"), TlsCertificate::parseX509);
+      return certificate.getNotAfter().toInstant().equals(CertificateExpiry.NEVER)
+          ? KeyOrigin.INIT
+          : KeyOrigin.ENROLMENT;
+    } catch (ConfigException _) {
+      return KeyOrigin.UNKNOWN;
+    }
   }
 
   /** The request is written last, so keys without one are incomplete and were never listed. */

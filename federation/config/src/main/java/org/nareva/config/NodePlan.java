@@ -72,7 +72,7 @@ public record NodePlan(
         OPERATOR_ID, Role.OPERATOR, "", 0, 0, null, null, null, Map.of(), Map.of(), null);
   }
 
-  Member createMember(Identity identity) {
+  Member createMember(Identity identity, KeyOrigin origin) {
     return new Member(
         id,
         role,
@@ -81,10 +81,9 @@ public record NodePlan(
         maxPatientCount,
         api == null ? null : api.rosterAddress(),
         raft == null ? null : raft.rosterAddress(),
-        Member.computeCertificateHash(identity.getCertificate()),
         identity.getPublicSigningKey(),
         List.of(),
-        KeyMetadata.fromCertificate(identity.getCertificate(), ByteString.EMPTY));
+        new KeyMetadata(origin, ByteString.EMPTY));
   }
 
   public NodePlan withEndpoints(@Nullable Endpoint newApi, @Nullable Endpoint newRaft) {

@@ -6,24 +6,17 @@ import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.cert.CertificateEncodingException;
-import java.security.cert.X509Certificate;
-import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.ASN1OctetString;
 import org.bouncycastle.asn1.DEROctetString;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
-import org.bouncycastle.asn1.x509.AlgorithmIdentifier;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 import org.bouncycastle.util.encoders.DecoderException;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
 import org.bouncycastle.util.io.pem.PemWriter;
 
-/** Certificates and PKCS #8 private keys in PEM files of mode 0600. */
+/** Requests and PKCS #8 private keys in PEM files of mode 0600. */
 final class PemFiles {
-  /** RFC 8410, section 3. */
-  private static final AlgorithmIdentifier ED25519 =
-      new AlgorithmIdentifier(new ASN1ObjectIdentifier("1.3.101.112"));
 
   private static final String PRIVATE_KEY_LABEL = "PRIVATE KEY";
 
@@ -70,19 +63,8 @@ final class PemFiles {
     return encodeBlock(
         new PemObject(
             PRIVATE_KEY_LABEL,
-            new PrivateKeyInfo(ED25519, new DEROctetString(key.getEncoded())).getEncoded()));
-  }
-
-  static void writePrivateKey(Path file, byte[] der) throws IOException {
-    write(file, new PemObject(PRIVATE_KEY_LABEL, der));
-  }
-
-  static void writeCertificate(Path file, X509Certificate certificate) throws IOException {
-    try {
-      write(file, new PemObject("CERTIFICATE", certificate.getEncoded()));
-    } catch (CertificateEncodingException e) {
-      throw new IOException("cannot encode " + file, e);
-    }
+            new PrivateKeyInfo(Signatures.ALGORITHM, new DEROctetString(key.getEncoded()))
+                .getEncoded()));
   }
 
   static void write(Path file, PemObject object) throws IOException {

@@ -35,7 +35,8 @@ public final class Provisioner {
       List<Member> members =
           IntStream.range(0, nodes.size())
               .parallel()
-              .mapToObj(index -> nodes.get(index).createMember(identities.get(index)))
+              .mapToObj(
+                  index -> nodes.get(index).createMember(identities.get(index), KeyOrigin.INIT))
               .toList();
       Settings settings = federation.settings();
       RosterDocument.Builder additions = RosterDocument.newBuilder();

@@ -8,17 +8,14 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 import org.jspecify.annotations.Nullable;
 import org.nareva.privacy.SizeClasses;
@@ -33,7 +30,7 @@ import tools.jackson.core.JacksonException;
 /**
  * The members and settings of a federation, as signed by its root. Immutable.
  *
- * <p>Every list is in roster order. No two members share an id, a certificate or a signing key.
+ * <p>Every list is in roster order. No two members share an id or a signing key.
  */
 public final class Roster {
   public static final String NATIONAL_GROUP = "national";
@@ -72,14 +69,11 @@ public final class Roster {
   private final List<Revocation> revocations;
 
   /** From {@link #revocations}, or from those of a later roster that is not active yet. */
-  private final Set<ByteString> revokedCertificateHashes;
+  private final Set<ByteString> revokedSigningKeys;
 
   private final List<Member> members;
   private final Map<String, Member> membersById;
-  private final Map<ByteString, Member> membersByCertificate;
-
-  /** Saves a hash for each call and frame. Holds only the certificates of members. */
-  private final Map<X509Certificate, Member> certificateOwnerCache = new ConcurrentHashMap<>();
+  private final Map<ByteString, Member> membersBySigningKey;
 
   private final Map<String, List<Member>> sitesByRegion;
   private final Map<String, List<Member>> replicasByGroup;
@@ -104,8 +98,8 @@ public final class Roster {
       Signed signed, RosterDocument document, RootKeyChain rootKeys, List<Revocation> enforced) {
     isEmergency = document.getIsEmergency();
     revocations = document.getRevocationsList();
-    revokedCertificateHashes =
-        enforced.stream().map(Revocation::getCertificateHash).collect(toUnmodifiableSet());
+    revokedSigningKeys =
+        enforced.stream().map(Revocation::getSigningKey).collect(toUnmodifiableSet());
     this.signed = signed;
     this.rootKeys = rootKeys;
     hash = Hashes.compute(signed.getBody());
@@ -121,14 +115,13 @@ public final class Roster {
     settings = Mappers.JSON.readValue(document.getSettingsJson(), Settings.class);
     members = document.getMembersList().stream().map(Member::fromMessage).toList();
     membersById = new HashMap<>();
-    membersByCertificate = new HashMap<>();
-    Set<ByteString> signingKeys = new HashSet<>();
+    membersBySigningKey = new HashMap<>();
+
     for (Member member : members) {
       ConfigException.require(
           membersById.put(member.id(), member) == null
-              && membersByCertificate.put(member.certificateHash(), member) == null
-              && signingKeys.add(member.signingKey()),
-          "%s repeats the id, certificate or signing key of another member",
+              && membersBySigningKey.put(member.signingKey(), member) == null,
+          "%s repeats the id or signing key of another member",
           member.id());
     }
     sites = members.stream().filter(member -> member.role() == Role.SITE).toList();
@@ -168,10 +161,10 @@ public final class Roster {
     excerpt = base.excerpt;
     isEmergency = base.isEmergency;
     revocations = base.revocations;
-    revokedCertificateHashes = base.revokedCertificateHashes;
+    revokedSigningKeys = base.revokedSigningKeys;
     members = base.members;
     membersById = base.membersById;
-    membersByCertificate = base.membersByCertificate;
+    membersBySigningKey = base.membersBySigningKey;
     sitesByRegion = base.sitesByRegion;
     replicasByGroup = base.replicasByGroup;
     regionIds = base.regionIds;
@@ -389,7 +382,7 @@ public final class Roster {
     return rootKeys.findOmittedRotation(other.rootKeys, other.version).isPresent();
   }
 
-  /** Returns this roster, with the certificates that {@code later} revokes no longer admitted. */
+  /** Returns this roster, with the keys that {@code later} revokes no longer admitted. */
   Roster withRevocationsOf(Roster later) {
     if (later.version <= version || later.revocations.equals(revocations)) {
       return this;
@@ -407,8 +400,8 @@ public final class Roster {
     return revocations;
   }
 
-  public boolean isRevoked(ByteString certificateHash) {
-    return revokedCertificateHashes.contains(certificateHash);
+  public boolean isRevoked(ByteString signingKey) {
+    return revokedSigningKeys.contains(signingKey);
   }
 
   /** Returns whether this roster takes effect as soon as it is published. */
@@ -522,12 +515,10 @@ public final class Roster {
         .orElseThrow(() -> new ConfigException("\"" + id + "\" is not in the roster"));
   }
 
-  /** Returns empty for a revoked certificate. */
-  public Optional<Member> findCertificateOwner(X509Certificate certificate) {
-    return Optional.ofNullable(
-            certificateOwnerCache.computeIfAbsent(
-                certificate, key -> membersByCertificate.get(Member.computeCertificateHash(key))))
-        .filter(owner -> !isRevoked(owner.certificateHash()));
+  /** Returns empty for a revoked or a former key. */
+  public Optional<Member> findKeyOwner(ByteString signingKey) {
+    return Optional.ofNullable(membersBySigningKey.get(signingKey))
+        .filter(_ -> !isRevoked(signingKey));
   }
 
   public List<String> getRegionIds() {

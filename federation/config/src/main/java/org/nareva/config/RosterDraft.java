@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,7 +86,7 @@ public final class RosterDraft {
     if (previous != null && !getMember(id).isRevoked()) {
       additions
           .addRevocationsBuilder()
-          .setCertificateHash(getMember(id).certificateHash())
+          .setSigningKey(getMember(id).signingKey())
           .setMemberId(id)
           .setRosterVersion(previous.getVersion() + 1);
     }
@@ -185,11 +184,7 @@ public final class RosterDraft {
             || (previous != null && previous.getRootPublicKeys().contains(request.rootPublicKey())),
         "the request of %s names another root public key",
         request.member().id());
-    ConfigException.require(
-        request.expiry().isAfter(Instant.now()),
-        "the certificate of %s expired at %s; ask for a new request",
-        request.member().id(),
-        request.expiry());
+
     requireDialableAddresses(request.member());
     return request.member();
   }

@@ -1,9 +1,12 @@
 package org.nareva.config;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.security.KeyStore.PrivateKeyEntry;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Optional;
 import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.ASN1OctetString;
@@ -43,9 +46,12 @@ public final class RosterExcerpt {
     return Signatures.sign(rootKey, DOMAIN, excerpt.build().toByteString());
   }
 
-  /** Returns the certificate of {@code identity}, and a copy with the excerpt as an extension. */
-  public static X509Certificate[] createChain(Roster roster, Identity identity) {
-    X509Certificate leaf = identity.getCertificate();
+  /**
+   * Returns the credentials of {@code identity}, with a second certificate that holds the excerpt.
+   */
+  public static PrivateKeyEntry createCredentials(Roster roster, Identity identity, Instant now) {
+    PrivateKeyEntry credentials = identity.getTlsCredentials(now);
+    var leaf = (X509Certificate) credentials.getCertificate();
     try {
       byte[] copy =
           new JcaX509v3CertificateBuilder(
@@ -57,16 +63,23 @@ public final class RosterExcerpt {
                   leaf.getPublicKey())
               .addExtension(
                   new ASN1ObjectIdentifier(EXTENSION_OID), false, roster.getExcerpt().toByteArray())
-              .build(new JcaContentSignerBuilder("SHA256withECDSA").build(identity.getTlsKey()))
+              .build(
+                  new JcaContentSignerBuilder("SHA256withECDSA").build(credentials.getPrivateKey()))
               .getEncoded();
-      return new X509Certificate[] {leaf, Identity.parseCertificate(copy)};
+      return new PrivateKeyEntry(
+          credentials.getPrivateKey(),
+          new X509Certificate[] {leaf, TlsCertificate.parseX509(copy)});
     } catch (GeneralSecurityException | OperatorCreationException | IOException e) {
       throw new IllegalStateException("cannot create a certificate for " + identity.getId(), e);
     }
   }
 
-  /** Returns the owner of the leaf, if {@code chain} has an excerpt newer than {@code current}. */
-  public static Optional<Member> findLeafOwner(Roster current, X509Certificate[] chain) {
+  /**
+   * Returns the owner of {@code signingKey}, if {@code chain} has an excerpt newer than {@code
+   * current}.
+   */
+  public static Optional<Member> findKeyOwner(
+      Roster current, ByteString signingKey, X509Certificate[] chain) {
     byte[] extension = chain.length == 2 ? chain[1].getExtensionValue(EXTENSION_OID) : null;
     if (extension == null) {
       return Optional.empty();
@@ -83,9 +96,8 @@ public final class RosterExcerpt {
       RootKeyChain.requireSigned(Signatures.verify(rootKeys.keys().getLast(), DOMAIN, signed));
       return excerpt.getMembersList().stream()
           .map(Member::fromMessage)
-          .filter(
-              member -> member.certificateHash().equals(Member.computeCertificateHash(chain[0])))
-          .filter(member -> !current.isRevoked(member.certificateHash()))
+          .filter(member -> member.signingKey().equals(signingKey))
+          .filter(member -> !current.isRevoked(member.signingKey()))
           .findFirst();
     } catch (InvalidProtocolBufferException | IllegalArgumentException _) {
       return Optional.empty();

@@ -62,11 +62,11 @@ public final class RosterRules {
     requireRevocationsKept(previous, next);
   }
 
-  /** Requires that {@code next} revokes every certificate that {@code previous} does. */
+  /** Requires that {@code next} revokes every key that {@code previous} does. */
   public static void requireRevocationsKept(Roster previous, Roster next) {
     for (Revocation revocation : previous.getRevocations()) {
       ConfigException.require(
-          next.isRevoked(revocation.getCertificateHash()),
+          next.isRevoked(revocation.getSigningKey()),
           "roster %d would undo the revocation of %s by roster %d; sign it from the last published roster",
           next.getVersion(),
           revocation.getMemberId(),
@@ -90,7 +90,7 @@ public final class RosterRules {
         limit);
     List<Member> replicas = previous.getReplicas(Roster.NATIONAL_GROUP);
     ConfigException.require(
-        2 * replicas.stream().filter(each -> next.isRevoked(each.certificateHash())).count()
+        2 * replicas.stream().filter(each -> next.isRevoked(each.signingKey())).count()
             < replicas.size(),
         "the revocation would leave no national majority to activate this roster; add --emergency");
   }
@@ -149,7 +149,7 @@ public final class RosterRules {
     Map<Address, String> owners = new HashMap<>();
     for (Member member : roster.getMembers()) {
       ConfigException.require(
-          !roster.isRevoked(member.certificateHash()),
+          !roster.isRevoked(member.signingKey()),
           "the keys of %s are revoked; ask for a new request",
           member.id());
       for (Address address : Arrays.asList(member.apiAddress(), member.raftAddress())) {

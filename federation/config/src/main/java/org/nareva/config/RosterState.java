@@ -121,6 +121,6 @@ public record RosterState(CertifiedRoster active, CertifiedRoster published) {
         && other.getVersion() + 1 == provisional.getVersion()
         && other.getRootPublicKeys().equals(provisional.getRootPublicKeys())
         && provisional.getRevocations().stream()
-            .allMatch(each -> published.roster().isRevoked(each.getCertificateHash()));
+            .allMatch(each -> published.roster().isRevoked(each.getSigningKey()));
   }
 }

@@ -81,7 +81,7 @@ class ProvisionerTest {
   private static Member createSite(String id) {
     ByteString key = ByteString.copyFromUtf8(id);
     return new Member(
-        id, Role.SITE, "region-0", 1, 0, null, null, key, key, List.of(), KeyMetadata.UNKNOWN);
+        id, Role.SITE, "region-0", 1, 0, null, null, key, List.of(), KeyMetadata.UNKNOWN);
   }
 
   @Test

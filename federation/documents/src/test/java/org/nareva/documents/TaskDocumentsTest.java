@@ -7,8 +7,6 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -107,11 +105,10 @@ class TaskDocumentsTest {
     var nodes = new FederationDirectory(directory.resolve("nodes"));
     Signed definition = signTask("operator").signed();
     RootKey root = RootKey.load(nodes.getRootKeyFile());
-    Instant expiry = Instant.now().plus(Duration.ofDays(1));
     NodeDirectory operator = NodeDirectory.open(nodes.getNodeFile("operator"));
 
     var renewal = new RosterDraft(root, nodes.getRosterFile());
-    renewal.replaceMember(EnrolmentRequest.read(operator.renewKeys(expiry)));
+    renewal.replaceMember(EnrolmentRequest.read(operator.renewKeys()));
     assertThat(
             renewal
                 .signRoster(directory.resolve("roster-2"))
@@ -121,7 +118,7 @@ class TaskDocumentsTest {
 
     var revocation = new RosterDraft(root, directory.resolve("roster-2"));
     revocation.revokeMember("operator");
-    revocation.replaceMember(EnrolmentRequest.read(operator.renewKeys(expiry)));
+    revocation.replaceMember(EnrolmentRequest.read(operator.renewKeys()));
     Roster revoked = revocation.signRoster(directory.resolve("roster-3"));
     assertRefused(Reason.INVALID_SIGNATURE, () -> TaskDefinitions.verify(definition, revoked));
   }

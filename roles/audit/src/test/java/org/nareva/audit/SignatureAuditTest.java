@@ -7,8 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -291,9 +289,7 @@ class SignatureAuditTest extends AuditFixture {
         Files.copy(path, copy.path().resolve(federationDirectory.path().relativize(path)));
       }
     }
-    Path request =
-        NodeDirectory.open(copy.getNodeFile("national-0"))
-            .renewKeys(Instant.now().plus(Duration.ofDays(100)));
+    Path request = NodeDirectory.open(copy.getNodeFile("national-0")).renewKeys();
     Roster published = signNextRoster(draft -> draft.replaceMember(EnrolmentRequest.read(request)));
     serveCertifiedRoster(published);
     Files.write(copy.getRosterFile(), published.toBytes().toByteArray());
@@ -326,11 +322,7 @@ class SignatureAuditTest extends AuditFixture {
             Endpoint.allocateLoopback(),
             Endpoint.allocateLoopback().listenAddress());
     Path request =
-        NodeDirectory.create(
-            machine,
-            plan,
-            RosterSigner.getRootPublicKey(federationDirectory),
-            Instant.now().plus(Duration.ofDays(100)));
+        NodeDirectory.create(machine, plan, RosterSigner.getRootPublicKey(federationDirectory));
     Roster published = signNextRoster(draft -> draft.replaceMember(EnrolmentRequest.read(request)));
     serveCertifiedRoster(published);
     Files.write(NodeDirectory.open(machine).getRosterFile(), published.toBytes().toByteArray());

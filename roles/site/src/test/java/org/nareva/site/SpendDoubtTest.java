@@ -284,7 +284,6 @@ class SpendDoubtTest {
       throws Exception {
     NodeConfig config = site.federation.site;
     RootKey root = RootKey.load(site.federation.nodes.getRootKeyFile());
-    Instant expiry = Instant.now().plus(Duration.ofDays(100));
     NodeDirectory node = NodeDirectory.open(config.getFile());
     // A roster must keep 8 sites in the region.
     NodePlan ninthSite =
@@ -294,19 +293,18 @@ class SpendDoubtTest {
             .filter(plan -> config.getRoster().findMember(plan.id()).isEmpty())
             .findAny()
             .orElseThrow();
-    Path request =
-        NodeDirectory.create(directory.resolve("site"), ninthSite, root.getPublicKey(), expiry);
+    Path request = NodeDirectory.create(directory.resolve("site"), ninthSite, root.getPublicKey());
     var removal = new RosterDraft(root, site.federation.nodes.getRosterFile());
     removal.addMember(EnrolmentRequest.read(request));
     removal.setOrganization(ninthSite.id(), "ninth");
     removal.removeMember(SITE_ID);
     removal.signRoster(directory.resolve("roster-2"));
     var enrolment = new RosterDraft(root, directory.resolve("roster-2"));
-    enrolment.addMember(EnrolmentRequest.read(node.renewKeys(expiry)));
+    enrolment.addMember(EnrolmentRequest.read(node.renewKeys()));
     Roster outdated = enrolment.signRoster(directory.resolve("roster-3"));
     config.getRosters().activateCommitted(outdated.toBytes(), DurableFiles::write);
     assertThat(config.getRoster().wasSiteRemoved(SITE_ID)).isTrue();
-    EnrolmentRequest renewal = EnrolmentRequest.read(node.renewKeys(expiry));
+    EnrolmentRequest renewal = EnrolmentRequest.read(node.renewKeys());
     site.region.setHighestHeader(signSecondRelease(renewal.member()));
 
     site.startSite();
@@ -322,8 +320,7 @@ class SpendDoubtTest {
   void headerUnderAKeyThatFormat1ReplacedRaisesADoubt() throws Exception {
     NodeConfig config = site.federation.site;
     site.region.setHighestHeader(signSecondRelease(config.getSelf()));
-    Path request =
-        NodeDirectory.open(config.getFile()).renewKeys(Instant.now().plus(Duration.ofDays(100)));
+    Path request = NodeDirectory.open(config.getFile()).renewKeys();
     Roster renewed =
         Format1Renewal.signRoster(
             RootKey.load(site.federation.nodes.getRootKeyFile()),
@@ -377,9 +374,7 @@ class SpendDoubtTest {
   }
 
   private Roster signRenewal() throws IOException {
-    Path request =
-        NodeDirectory.open(site.federation.site.getFile())
-            .renewKeys(Instant.now().plus(Duration.ofDays(100)));
+    Path request = NodeDirectory.open(site.federation.site.getFile()).renewKeys();
     Path rosterFile = site.federation.nodes.getRosterFile();
     var draft = new RosterDraft(RootKey.load(site.federation.nodes.getRootKeyFile()), rosterFile);
     draft.replaceMember(EnrolmentRequest.read(request));

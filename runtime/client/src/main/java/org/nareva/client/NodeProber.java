@@ -2,7 +2,6 @@ package org.nareva.client;
 
 import io.grpc.ManagedChannel;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,20 +75,15 @@ public final class NodeProber implements AutoCloseable {
     }
     Map<String, ReplicaStatus> replicaReplies = collectReplies(replicas, errors::put);
     Map<String, KeyHolderStatus> holderReplies = collectReplies(holders, errors::put);
-    Instant now = Instant.now();
+
     Map<String, ProbeFailure> failures = new HashMap<>();
     for (Member member : members) {
       Throwable error = errors.get(member.id());
       if (error != null) {
-        failures.put(member.id(), ProbeFailure.classify(config, member, error, now));
+        failures.put(member.id(), ProbeFailure.classify(config, member, error));
       }
     }
-    return new NodeStatuses(
-        roster,
-        replicaReplies,
-        holderReplies,
-        failures,
-        new ExpiringCertificates(config, now).mergeReports(replicaReplies));
+    return new NodeStatuses(roster, replicaReplies, holderReplies, failures);
   }
 
   @Override

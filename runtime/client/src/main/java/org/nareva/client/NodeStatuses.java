@@ -1,6 +1,7 @@
 package org.nareva.client;
 
 import com.google.common.collect.Maps;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -13,17 +14,12 @@ import org.nareva.config.Roster;
 import org.nareva.protocol.v1.KeyHolderStatus;
 import org.nareva.protocol.v1.ReplicaStatus;
 
-/**
- * The outcome of one {@link NodeProber} request. Each server's id is in one of the three maps.
- *
- * @param expiringCertificates the known certificates that need renewal, the earliest first
- */
+/** The outcome of one {@link NodeProber} request. Each server's id is in one of the three maps. */
 public record NodeStatuses(
     Roster roster,
     Map<String, ReplicaStatus> replicas,
     Map<String, KeyHolderStatus> holders,
-    Map<String, ProbeFailure> failures,
-    List<CertificateExpiry> expiringCertificates) {
+    Map<String, ProbeFailure> failures) {
   /** Returns why the server {@code id} did not answer. */
   public ProbeFailure getFailure(String id) {
     return Objects.requireNonNull(failures.get(id), id);
@@ -106,5 +102,24 @@ public record NodeStatuses(
   /** Returns the key holders from which the national leader gets no answer. */
   public List<String> listUnreachableHolderIds() {
     return getNewest(Roster.NATIONAL_GROUP).getDetails().getUnreachableHoldersList();
+  }
+
+  /** Returns the replicas' HTTPS certificates that need renewal, the earliest first. */
+  public List<CertificateExpiry> listExpiringCertificates(Instant now) {
+    return replicas.entrySet().stream()
+        .filter(entry -> entry.getValue().getHttpsCertificate().getExpiry() > 0)
+        .map(
+            entry ->
+                new CertificateExpiry(
+                    entry.getKey(),
+                    Instant.ofEpochSecond(
+                        Math.min(
+                            entry.getValue().getHttpsCertificate().getExpiry(),
+                            CertificateExpiry.NEVER.getEpochSecond()))))
+        .filter(expiry -> expiry.needsRenewal(now))
+        .sorted(
+            Comparator.comparing(CertificateExpiry::time)
+                .thenComparing(CertificateExpiry::memberId))
+        .toList();
   }
 }

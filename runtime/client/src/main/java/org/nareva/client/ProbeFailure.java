@@ -4,12 +4,10 @@ import com.google.common.base.Throwables;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslHandshakeTimeoutException;
 import java.net.ConnectException;
-import java.time.Instant;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import javax.net.ssl.SSLException;
-import org.nareva.config.CertificateExpiry;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
 import org.nareva.protocol.RefusedException;
@@ -22,8 +20,7 @@ public record ProbeFailure(State state, String cause) {
   public enum State {
     /** Its host refused the connection, so nothing listens on its port. */
     DOWN,
-    /** Its certificate has expired. */
-    EXPIRED,
+
     /** It runs a release with another protocol version. */
     OUTDATED,
     /** Nothing answered. It may be running. */
@@ -37,7 +34,7 @@ public record ProbeFailure(State state, String cause) {
     }
   }
 
-  static ProbeFailure classify(NodeConfig config, Member server, Throwable failure, Instant now) {
+  static ProbeFailure classify(NodeConfig config, Member server, Throwable failure) {
     Throwable root = Throwables.getRootCause(failure);
     String message = Objects.requireNonNullElse(root.getMessage(), root.toString());
     // A connect timeout is a ConnectException too, and with a proxy the refusal is the proxy's.
@@ -45,14 +42,6 @@ public record ProbeFailure(State state, String cause) {
         && message.contains("Connection refused")
         && !Channels.isProxied(config, server)) {
       return new ProbeFailure(State.DOWN, "connection refused");
-    }
-    Optional<CertificateExpiry> expired =
-        config.getPeers().findExpiry(server).filter(expiry -> expiry.isExpired(now));
-    if (expired.isPresent()) {
-      return new ProbeFailure(State.EXPIRED, expired.get().describeState(now));
-    }
-    if (config.getCertificateExpiry().isExpired(now)) {
-      return new ProbeFailure(State.UNKNOWN, config.getCertificateExpiry().describeState(now));
     }
     Optional<RefusedException> refusal = Refusals.find(failure);
     if (refusal.isPresent()) {
@@ -67,7 +56,7 @@ public record ProbeFailure(State state, String cause) {
         && Throwables.getCausalChain(failure).stream().anyMatch(SSLException.class::isInstance)) {
       return new ProbeFailure(
           State.UNKNOWN,
-          "the TLS handshake failed, as it does while the server uses a roster with other certificates: "
+          "the TLS handshake failed, as it does while the server uses a roster with other keys: "
               + message);
     }
     return new ProbeFailure(State.UNREACHABLE, isTimeout ? "timeout" : message);

@@ -8,7 +8,6 @@ import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -16,7 +15,6 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.nareva.config.CertificateExpiry;
 import org.nareva.config.ConfigException;
 import org.nareva.config.Identity;
 import org.nareva.config.Member;
@@ -61,7 +59,7 @@ public record RosterExchange(NodeConfig config, Duration timeout) {
 
   /**
    * Exchanges rosters even if this node's roster and that of {@code server} refuse each other, as
-   * after a renewal. Returns the server's versions.
+   * after {@code enrol rekey}. Returns the server's versions.
    *
    * @throws RefusedException if the server does not answer, or either side refuses
    */
@@ -72,11 +70,9 @@ public record RosterExchange(NodeConfig config, Duration timeout) {
     return callServer(
         server,
         newest,
-        (channel, certificateHashes) ->
+        (channel, serverKeys) ->
             exchangeOnChannel(
-                channel,
-                server.role(),
-                reply -> requireListedServer(server, certificateHashes, reply)));
+                channel, server.role(), reply -> requireListedServer(server, serverKeys, reply)));
   }
 
   /**
@@ -120,27 +116,22 @@ public record RosterExchange(NodeConfig config, Duration timeout) {
   }
 
   /**
-   * Tries {@code call} with each valid certificate of this node, since the server's roster may list
-   * any of them. {@code call} also gets the hashes of the certificates that the server presented.
+   * Tries {@code call} with each signing key of this node, since the server's roster may list any
+   * of them. {@code call} also gets the signing keys that the server presented.
    */
   <T> T callServer(Member server, Roster roster, BiFunction<Channel, List<ByteString>, T> call) {
-    var failure = new RefusedException(Reason.UNAUTHORIZED, "this node's certificate has expired");
-    for (Identity identity : listValidIdentities()) {
-      List<ByteString> hashes = new CopyOnWriteArrayList<>();
+    var failure = new RefusedException(Reason.UNAUTHORIZED, "this node has no key");
+    for (Identity identity : listIdentities()) {
+      List<ByteString> serverKeys = new CopyOnWriteArrayList<>();
       ManagedChannel channel =
-          RosterChannels.openChannel(
-              config,
-              server,
-              identity,
-              roster,
-              certificate -> hashes.add(Member.computeCertificateHash(certificate)));
+          RosterChannels.openChannel(config, server, identity, roster, serverKeys::add);
       try {
-        return call.apply(channel, hashes);
+        return call.apply(channel, serverKeys);
       } catch (StatusRuntimeException e) {
         failure =
             Refusals.find(e)
                 .orElseGet(() -> new RefusedException(Reason.BUSY, e.getStatus().getCode().name()));
-        if (hashes.isEmpty() || failure.getReason() == Reason.MALFORMED) {
+        if (serverKeys.isEmpty() || failure.getReason() == Reason.MALFORMED) {
           break;
         }
       } catch (ConfigException | UncheckedIOException e) {
@@ -190,7 +181,7 @@ public record RosterExchange(NodeConfig config, Duration timeout) {
   }
 
   /** A certificate shows that a roster is published, but only a server knows that it is active. */
-  private void requireListedServer(Member server, List<ByteString> hashes, RosterSet reply) {
+  private void requireListedServer(Member server, List<ByteString> serverKeys, RosterSet reply) {
     RosterState state = config.getRosters().getState();
     List<ByteString> listed =
         Stream.concat(
@@ -200,25 +191,22 @@ public record RosterExchange(NodeConfig config, Duration timeout) {
                     .map(state::parseRoster))
             .flatMap(each -> each.roster().findMember(server.id()).stream())
             .flatMap(
-                entry ->
-                    Stream.of(
-                        entry.certificateHash(), entry.keyMetadata().renewedCertificateHash()))
+                entry -> Stream.of(entry.signingKey(), entry.keyMetadata().replacedSigningKey()))
             .toList();
     ConfigException.require(
-        listed.containsAll(hashes),
-        "no roster lists the certificate at the address of %s",
+        listed.containsAll(serverKeys),
+        "no roster lists the signing key at the address of %s",
         server.id());
   }
 
   /** Starts with the keys in use. */
-  private List<Identity> listValidIdentities() {
-    Instant now = Instant.now();
+  private List<Identity> listIdentities() {
+
     Identity current = config.getIdentity();
     return Stream.concat(
             Stream.of(current),
             config.listIdentities().stream()
-                .filter(each -> !each.getCertificate().equals(current.getCertificate())))
-        .filter(each -> !CertificateExpiry.of(each.getId(), each.getCertificate()).isExpired(now))
+                .filter(each -> !each.getPublicSigningKey().equals(current.getPublicSigningKey())))
         .toList();
   }
 }

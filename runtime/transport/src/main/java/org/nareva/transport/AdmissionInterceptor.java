@@ -7,11 +7,8 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
-import java.io.ByteArrayInputStream;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
-import java.security.cert.CertificateExpiredException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.Map;
@@ -23,11 +20,11 @@ import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
-import org.nareva.config.CertificateExpiry;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
 import org.nareva.config.Roster;
+import org.nareva.config.TlsCertificate;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.KeyHolderGrpc;
 import org.nareva.protocol.v1.Reason;
@@ -35,12 +32,10 @@ import org.nareva.protocol.v1.RostersGrpc;
 
 /**
  * Identifies the caller before any request is read. The roster is consulted for each call, so a
- * removed or expired certificate is refused on its open connections too. A new roster ends the
- * calls in progress of each certificate that it omits. A stream ends at its first message after the
- * expiry. The caller of a forwarded call is its origin.
+ * removed key is refused on its open connections too. A new roster ends the calls in progress of
+ * each key that it omits. The caller of a forwarded call is its origin.
  */
 final class AdmissionInterceptor implements ServerInterceptor {
-  private record Credentials(Member member, X509Certificate certificate) {}
 
   /** All that a member may call until this server has the roster that lists it. */
   static final Set<String> ROSTER_METHODS =
@@ -63,15 +58,14 @@ final class AdmissionInterceptor implements ServerInterceptor {
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
     Roster roster = config.getRoster();
     byte[] originCertificate = headers.get(Forwarding.ORIGIN);
-    Credentials credentials = identifyCaller(call, originCertificate);
-    Member caller = credentials.member();
+    Member caller = identifyCaller(call, originCertificate);
     if (!limits.callerRoles().contains(caller.role())) {
       throw Callers.createUnauthorized(caller);
     }
     if (caller.role() == Role.SITE) {
       acquirePermit(caller);
     }
-    CertificateExpiry expiry = CertificateExpiry.of(caller.id(), credentials.certificate());
+
     var admitted =
         new AdmittedCall<>(
             call,
@@ -85,7 +79,6 @@ final class AdmissionInterceptor implements ServerInterceptor {
                 call,
                 headers,
                 next),
-            expiry,
             () -> identifyCaller(call, originCertificate));
     openCalls.add(admitted);
     Context.current().addListener(_ -> openCalls.remove(admitted), Runnable::run);
@@ -115,33 +108,27 @@ final class AdmissionInterceptor implements ServerInterceptor {
     }
   }
 
-  private Credentials identifyCaller(ServerCall<?, ?> call, byte @Nullable [] originCertificate) {
+  private Member identifyCaller(ServerCall<?, ?> call, byte @Nullable [] originCertificate) {
     try {
       if (ROSTER_METHODS.contains(call.getMethodDescriptor().getFullMethodName())) {
         Optional<Member> member = Tls.findNewerMember(config, getClientChain(call));
         if (member.isPresent()) {
-          return new Credentials(member.get(), getClientCertificate(call));
+          return member.get();
         }
       }
       Roster roster = config.getRoster();
-      Member client = Tls.authenticatePeer(roster, getClientCertificate(call), _ -> true);
+      Member client = Tls.getOwner(roster, TlsCertificate.verify(getClientCertificate(call)));
       if (originCertificate == null) {
-        return new Credentials(client, getClientCertificate(call));
+        return client;
       }
       if (!Forwarding.arePeers(config.getSelf(), client)) {
         throw Callers.createUnauthorized(client);
       }
-      var certificate =
-          (X509Certificate)
-              CertificateFactory.getInstance("X.509")
-                  .generateCertificate(new ByteArrayInputStream(originCertificate));
-      Member origin = Tls.authenticatePeer(roster, certificate, _ -> true);
+      Member origin = Tls.getOwner(roster, TlsCertificate.verify(originCertificate));
       if (!Forwarding.isPermitted(roster, origin, config.getSelf())) {
         throw Callers.createUnauthorized(client);
       }
-      return new Credentials(origin, certificate);
-    } catch (CertificateExpiredException e) {
-      throw new RefusedException(Reason.UNAUTHORIZED, String.valueOf(e.getMessage()));
+      return origin;
     } catch (CertificateException e) {
       throw new RefusedException(Reason.UNAUTHORIZED, "client certificate is not in the roster");
     }

@@ -4,15 +4,12 @@ import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
-import java.time.Instant;
-import org.nareva.config.CertificateExpiry;
 import org.nareva.protocol.RefusedException;
-import org.nareva.protocol.v1.Reason;
 
-/** The listener of a call that ends when its caller's certificate is revoked or has expired. */
+/** The listener of a call that ends when its caller's key is revoked or replaced. */
 final class AdmittedCall<Q> extends SimpleForwardingServerCallListener<Q> {
   private final ServerCall<Q, ?> call;
-  private final CertificateExpiry expiry;
+
   private final Runnable authentication;
   private volatile boolean halfClosed;
   private volatile boolean revoked;
@@ -23,14 +20,11 @@ final class AdmittedCall<Q> extends SimpleForwardingServerCallListener<Q> {
    * @param call must be thread-safe, as that of a {@link RefusalInterceptor} is
    * @param authentication throws a refusal unless the current roster admits the caller
    */
-  AdmittedCall(
-      ServerCall<Q, ?> call,
-      ServerCall.Listener<Q> listener,
-      CertificateExpiry expiry,
-      Runnable authentication) {
+  AdmittedCall(ServerCall<Q, ?> call, ServerCall.Listener<Q> listener, Runnable authentication) {
+
     super(listener);
     this.call = call;
-    this.expiry = expiry;
+
     this.authentication = authentication;
   }
 
@@ -52,10 +46,7 @@ final class AdmittedCall<Q> extends SimpleForwardingServerCallListener<Q> {
 
   @Override
   public void onMessage(Q message) {
-    Instant now = Instant.now();
-    if (expiry.isExpired(now)) {
-      throw new RefusedException(Reason.UNAUTHORIZED, expiry.describeState(now));
-    }
+
     if (!revoked) {
       super.onMessage(message);
     }

@@ -12,7 +12,6 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.net.ConnectException;
 import java.security.cert.CertificateException;
-import java.time.Instant;
 import java.util.List;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
@@ -55,15 +54,10 @@ record AuthenticationFailureInterceptor(NodeConfig config, Member server)
     }
     // In TLS 1.3 a refused client may see only that the connection has closed.
     config.getPeers().recordAuthenticationFailure(server.id());
-    Instant now = Instant.now();
-    return Tls.findExpiredCertificate(config, server, now)
-        .map(expiry -> expiry.describeState(now))
-        .or(
-            () ->
-                causes.stream()
-                    .filter(CertificateException.class::isInstance)
-                    .map(cause -> server.id() + ": " + cause.getMessage())
-                    .findFirst())
+    return causes.stream()
+        .filter(CertificateException.class::isInstance)
+        .map(cause -> server.id() + ": " + cause.getMessage())
+        .findFirst()
         .map(status::withDescription)
         .orElse(status);
   }

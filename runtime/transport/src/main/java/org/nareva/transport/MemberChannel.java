@@ -5,7 +5,6 @@ import io.grpc.ClientCall;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
-import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -15,13 +14,12 @@ import org.nareva.config.NodeConfig;
 
 /**
  * A channel to one member under the current roster. When the member's entry or this node's keys
- * change, or either certificate expires, the next call closes the old connection with its calls,
- * and dials again. A roster that omits or revokes the member's certificate closes it at once.
+ * change, the next call closes the old connection with its calls, and dials again. A roster that
+ * omits or revokes the member's key closes it at once.
  */
 public final class MemberChannel extends ManagedChannel {
   /** Everything that the outcome of a handshake depends on. */
-  private record HandshakeInputs(
-      Member target, Identity identity, boolean listed, boolean expired) {}
+  private record HandshakeInputs(Member target, Identity identity, boolean listed) {}
 
   private final NodeConfig config;
   private final Function<Member, ManagedChannel> dialer;
@@ -48,8 +46,8 @@ public final class MemberChannel extends ManagedChannel {
     if (config
         .getRoster()
         .findMember(target.id())
-        .filter(listed -> listed.certificateHash().equals(target.certificateHash()))
-        .filter(listed -> !config.getRoster().isRevoked(listed.certificateHash()))
+        .filter(listed -> listed.signingKey().equals(target.signingKey()))
+        .filter(listed -> !config.getRoster().isRevoked(listed.signingKey()))
         .isEmpty()) {
       var _ = getDelegate();
     }
@@ -67,12 +65,11 @@ public final class MemberChannel extends ManagedChannel {
     Optional<Member> listed = config.getRoster().findMember(lastTarget.id());
     // The trust manager refuses a member that is no longer listed.
     Member target = listed.orElse(lastTarget);
-    boolean expired = Tls.findExpiredCertificate(config, target, Instant.now()).isPresent();
+
     return new HandshakeInputs(
         target,
         config.getIdentity(),
-        listed.isPresent() && !config.getRoster().isRevoked(target.certificateHash()),
-        expired);
+        listed.isPresent() && !config.getRoster().isRevoked(target.signingKey()));
   }
 
   private synchronized ManagedChannel getDelegate() {

@@ -5,9 +5,10 @@ import java.security.KeyStore.PrivateKeyEntry;
 import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedKeyManager;
@@ -17,10 +18,12 @@ import javax.net.ssl.X509ExtendedKeyManager;
  * handshake during a renewal never combines one's certificate with the other's key.
  */
 final class RenewableKeyManager extends X509ExtendedKeyManager {
+  private static final int RETAINED_ENTRY_COUNT = 8;
+
   private final Supplier<PrivateKeyEntry> currentEntry;
 
-  /** An alias is an index of this list, which grows by one at each renewal. */
-  private final List<PrivateKeyEntry> entries = new ArrayList<>();
+  /** An alias is the number of its entry. Handshakes in progress may use earlier ones. */
+  private final NavigableMap<Integer, PrivateKeyEntry> entries = new TreeMap<>();
 
   RenewableKeyManager(Supplier<PrivateKeyEntry> currentEntry) {
     this.currentEntry = currentEntry;
@@ -28,15 +31,17 @@ final class RenewableKeyManager extends X509ExtendedKeyManager {
 
   private synchronized String chooseAlias() {
     PrivateKeyEntry entry = currentEntry.get();
-    if (entries.isEmpty()
-        || !Arrays.equals(entries.getLast().getCertificateChain(), entry.getCertificateChain())) {
-      entries.add(entry);
+    Map.Entry<Integer, PrivateKeyEntry> last = entries.lastEntry();
+    if (last == null || !last.getValue().equals(entry)) {
+      int number = last == null ? 0 : last.getKey() + 1;
+      entries.put(number, entry);
+      entries.remove(number - RETAINED_ENTRY_COUNT);
     }
-    return Integer.toString(entries.size() - 1);
+    return entries.lastKey().toString();
   }
 
   private synchronized PrivateKeyEntry getEntry(String alias) {
-    return entries.get(Integer.parseInt(alias));
+    return Objects.requireNonNull(entries.get(Integer.valueOf(alias)), alias);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.nareva.transport;
 
+import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -7,20 +8,21 @@ import io.grpc.ClientInterceptor;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
 import java.security.KeyStore.PrivateKeyEntry;
-import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.function.Consumer;
 import org.nareva.config.Identity;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Roster;
 import org.nareva.config.RosterExcerpt;
+import org.nareva.config.TlsCertificate;
 
 /** Opens channels that carry only rosters, between nodes whose rosters may refuse each other. */
 public final class RosterChannels {
   private RosterChannels() {}
 
   /**
-   * Accepts any server certificate, and passes it to {@code certificateListener}. The server
+   * Accepts any node's certificate, and passes its signing key to {@code keyListener}. The server
    * authenticates {@code identity} by its own roster, or by the {@link RosterExcerpt} of {@code
    * roster}.
    */
@@ -29,19 +31,19 @@ public final class RosterChannels {
       Member server,
       Identity identity,
       Roster roster,
-      Consumer<X509Certificate> certificateListener) {
-    var entry =
-        new PrivateKeyEntry(
-            identity.getTlsKey(),
-            RosterExcerpt.isListed(config.getSelf().role())
-                ? RosterExcerpt.createChain(roster, identity)
-                : new X509Certificate[] {identity.getCertificate()});
+      Consumer<ByteString> keyListener) {
+    Instant now = Instant.now();
+    PrivateKeyEntry entry =
+        RosterExcerpt.isListed(config.getSelf().role())
+            ? RosterExcerpt.createCredentials(roster, identity, now)
+            : identity.getTlsCredentials(now);
     return Channels.dialMember(
         config,
         server,
         ProxySettings.parse(System.getenv()),
         Tls.createClientContext(
-            Tls.createKeyManager(() -> entry), chain -> certificateListener.accept(chain[0])),
+            Tls.createKeyManager(() -> entry),
+            chain -> keyListener.accept(TlsCertificate.verify(chain[0]).signingKey())),
         new MethodFilter(),
         new StallPolicy());
   }

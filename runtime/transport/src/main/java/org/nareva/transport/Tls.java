@@ -1,5 +1,6 @@
 package org.nareva.transport;
 
+import com.google.protobuf.ByteString;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.netty.handler.ssl.ClientAuth;
 import io.grpc.netty.shaded.io.netty.handler.ssl.OpenSsl;
@@ -12,19 +13,20 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.Date;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
-import org.nareva.config.CertificateExpiry;
 import org.nareva.config.Identity;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Roster;
 import org.nareva.config.RosterExcerpt;
+import org.nareva.config.TlsCertificate;
 import org.nareva.transport.LeafTrustManager.LeafCheck;
 
 /** Mutual TLS in which the roster, not a certificate chain or a host name, identifies the peer. */
@@ -32,12 +34,12 @@ public final class Tls {
   private Tls() {}
 
   public static X509ExtendedKeyManager createKeyManager(Identity identity) {
-    return createKeyManager(() -> createKeyEntry(identity));
+    return createIssuingKeyManager(() -> identity);
   }
 
-  /** Follows the renewals of the node's certificate. */
+  /** Also follows a replacement of the node's signing key. */
   public static X509ExtendedKeyManager createKeyManager(NodeConfig config) {
-    return createKeyManager(() -> createKeyEntry(config.getIdentity()));
+    return createIssuingKeyManager(config::getIdentity);
   }
 
   /** Calls {@code currentEntry} in each handshake. */
@@ -45,91 +47,83 @@ public final class Tls {
     return new RenewableKeyManager(currentEntry);
   }
 
-  private static PrivateKeyEntry createKeyEntry(Identity identity) {
-    return new PrivateKeyEntry(
-        identity.getTlsKey(), new X509Certificate[] {identity.getCertificate()});
+  private static X509ExtendedKeyManager createIssuingKeyManager(Supplier<Identity> identity) {
+    // The first certificate loads many classes, which must not delay an event loop.
+    var _ = identity.get().getTlsCredentials(Instant.now());
+    return createKeyManager(() -> identity.get().getTlsCredentials(Instant.now()));
   }
 
-  /** Trusts a valid certificate if the current roster pins it for an {@code admitted} member. */
+  /**
+   * Trusts a valid certificate if the current roster lists its issuer as an {@code admitted}
+   * member.
+   */
   public static X509ExtendedTrustManager createTrustManager(
       Supplier<Roster> roster, Predicate<Member> admitted) {
     return new LeafTrustManager(chain -> authenticatePeer(roster.get(), chain[0], admitted));
   }
 
-  /** Also records each member's certificate, valid or not. */
-  private static X509ExtendedTrustManager createRecordingTrustManager(
-      NodeConfig config, LeafCheck check) {
-    return new LeafTrustManager(
-        chain -> {
-          config
-              .getRoster()
-              .findCertificateOwner(chain[0])
-              .ifPresent(owner -> config.getPeers().recordCertificate(owner, chain[0]));
-          check.checkCertificate(chain);
-        });
-  }
-
-  static Member authenticatePeer(Roster roster, X509Certificate leaf, Predicate<Member> admitted)
-      throws CertificateException {
-    Member peer =
-        roster
-            .findCertificateOwner(leaf)
-            .orElseThrow(() -> new CertificateException("peer certificate is not in the roster"));
-    CertificateExpiry expiry = CertificateExpiry.of(peer.id(), leaf);
-    Instant now = Instant.now();
-    if (expiry.isExpired(now)) {
-      throw new CertificateExpiredException(expiry.describeState(now));
-    }
-    leaf.checkValidity(Date.from(now));
+  private static void authenticatePeer(
+      Roster roster, X509Certificate leaf, Predicate<Member> admitted) throws CertificateException {
+    TlsCertificate certificate = TlsCertificate.verify(leaf);
+    Member peer = getOwner(roster, certificate);
+    requireValidPeriod(peer, certificate);
     if (!admitted.test(peer)) {
       throw new CertificateException("peer " + peer.id() + " is not expected on this connection");
     }
-    return peer;
   }
 
-  /** Returns the valid national replica or operator that only a newer roster lists. */
-  static Optional<Member> findNewerMember(NodeConfig config, X509Certificate[] chain) {
-    Roster roster = config.getRoster();
-    if (roster.findCertificateOwner(chain[0]).isPresent()) {
-      return Optional.empty();
+  /** Ignores the validity period, since a connection may outlive it. */
+  static Member getOwner(Roster roster, TlsCertificate certificate) throws CertificateException {
+    return roster
+        .findKeyOwner(certificate.signingKey())
+        .orElseThrow(() -> new CertificateException("peer certificate is not in the roster"));
+  }
+
+  private static void requireValidPeriod(Member peer, TlsCertificate certificate)
+      throws CertificateException {
+    Instant now = Instant.now();
+    if (!certificate.isValidAt(now)) {
+      throw new CertificateExpiredException(
+          "the certificate of %s is valid from %s to %s, but the local date is %s; correct the clock of one of the two machines"
+              .formatted(
+                  peer.id(),
+                  certificate.notBefore(),
+                  certificate.notAfter(),
+                  LocalDate.ofInstant(now, ZoneOffset.UTC)));
     }
-    return RosterExcerpt.findLeafOwner(roster, chain)
-        .filter(replica -> !CertificateExpiry.of(replica.id(), chain[0]).isExpired(Instant.now()));
   }
 
-  /** Returns this node's certificate if it has expired, or else {@code peer}'s if that has. */
-  public static Optional<CertificateExpiry> findExpiredCertificate(
-      NodeConfig config, Member peer, Instant now) {
-    return Optional.of(config.getCertificateExpiry())
-        .filter(own -> own.isExpired(now))
-        .or(() -> config.getPeers().findExpiry(peer).filter(other -> other.isExpired(now)));
+  /** Returns the national replica or operator that only a newer roster lists. */
+  static Optional<Member> findNewerMember(NodeConfig config, X509Certificate[] chain)
+      throws CertificateException {
+    Roster roster = config.getRoster();
+    ByteString signingKey = TlsCertificate.verify(chain[0]).signingKey();
+    return roster.findKeyOwner(signingKey).isPresent()
+        ? Optional.empty()
+        : RosterExcerpt.findKeyOwner(roster, signingKey, chain);
   }
 
   static SslContext createServerContext(NodeConfig config) {
     LeafCheck clientCheck =
         chain -> {
-          if (findNewerMember(config, chain).isEmpty()) {
+          Optional<Member> newer = findNewerMember(config, chain);
+          if (newer.isPresent()) {
+            requireValidPeriod(newer.get(), TlsCertificate.verify(chain[0]));
+          } else {
             authenticatePeer(config.getRoster(), chain[0], _ -> true);
           }
         };
     return buildContext(
-        SslContextBuilder.forServer(createKeyManager(config))
+        SslContextBuilder.forServer(CachingKeyManagers.createFactory(createKeyManager(config)))
             .clientAuth(ClientAuth.REQUIRE)
-            .trustManager(createRecordingTrustManager(config, clientCheck)));
+            .trustManager(new LeafTrustManager(clientCheck)));
   }
 
   static SslContext createClientContext(NodeConfig config, String serverId) {
-    return buildContext(
-        SslContextBuilder.forClient()
-            .keyManager(createKeyManager(config))
-            .trustManager(
-                createRecordingTrustManager(
-                    config,
-                    chain ->
-                        authenticatePeer(
-                            config.getRoster(),
-                            chain[0],
-                            member -> member.id().equals(serverId)))));
+    return createClientContext(
+        createKeyManager(config),
+        chain ->
+            authenticatePeer(config.getRoster(), chain[0], member -> member.id().equals(serverId)));
   }
 
   static SslContext createClientContext(X509ExtendedKeyManager keys, LeafCheck serverCheck) {

@@ -10,6 +10,7 @@ import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -104,7 +105,13 @@ class ForwardingTest {
   })
   void acceptsOnlyPermittedOriginsAndOnlyFromPeers(
       String callerId, String serverId, String originId, String expected) throws Exception {
-    byte[] certificate = federation.loadNode(originId).getIdentity().getCertificate().getEncoded();
+    byte[] certificate =
+        federation
+            .loadNode(originId)
+            .getIdentity()
+            .getTlsCredentials(Instant.now())
+            .getCertificate()
+            .getEncoded();
 
     assertThat(callWithOrigin(callerId, serverId, certificate)).isEqualTo(expected);
   }
@@ -115,7 +122,9 @@ class ForwardingTest {
         Provisioner.create(plan, directory.resolve("nodes")).loadNode("region-0-replica-0");
 
     for (byte[] certificate :
-        List.of(unlisted.getIdentity().getCertificate().getEncoded(), new byte[3])) {
+        List.of(
+            unlisted.getIdentity().getTlsCredentials(Instant.now()).getCertificate().getEncoded(),
+            new byte[3])) {
       assertThat(callWithOrigin("national-1", "national-0", certificate))
           .isEqualTo("PERMISSION_DENIED");
     }
@@ -127,7 +136,12 @@ class ForwardingTest {
       withExceptions = MultipleFailuresError.class)
   void followerCannotCallInTheNameOfASiteThatSentNothing() throws Exception {
     byte[] certificate =
-        federation.loadNode("region-0-site-7").getIdentity().getCertificate().getEncoded();
+        federation
+            .loadNode("region-0-site-7")
+            .getIdentity()
+            .getTlsCredentials(Instant.now())
+            .getCertificate()
+            .getEncoded();
 
     String reply = callWithOrigin("region-0-replica-2", "region-0-replica-0", certificate);
 

@@ -22,7 +22,6 @@ import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.grpc.netty.shaded.io.netty.handler.ssl.OpenSsl;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
-import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
 import java.io.BufferedReader;
@@ -46,6 +45,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
 import org.junit.jupiter.api.AfterEach;
@@ -56,13 +56,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.config.Address;
-import org.nareva.config.EnrolmentRequest;
 import org.nareva.config.FederationDirectory;
 import org.nareva.config.FederationFile;
 import org.nareva.config.Identity;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
-import org.nareva.config.NodeDirectory;
 import org.nareva.config.Provisioner;
 import org.nareva.config.Role;
 import org.nareva.config.RootKey;
@@ -218,18 +216,6 @@ class RpcServerTest {
 
   private static ReplicaStatus getStatus(ManagedChannel channel) {
     return AggregatorGrpc.newBlockingStub(channel).getStatus(StatusRequest.getDefaultInstance());
-  }
-
-  /** Returns a roster that gives {@code id} a new certificate, which may have expired by then. */
-  private ByteString signRenewal(String id, Instant expiry) throws IOException {
-    EnrolmentRequest request =
-        EnrolmentRequest.read(NodeDirectory.open(federation.getNodeFile(id)).renewKeys(expiry));
-    Path file = federation.getRosterFile();
-    var draft = new RosterDraft(RootKey.load(federation.getRootKeyFile()), file);
-    draft.replaceMember(
-        new EnrolmentRequest(request.member(), request.rootPublicKey(), Instant.MAX, ""));
-    Files.delete(file);
-    return draft.signRoster(file).toBytes();
   }
 
   private static Reason getReason(Throwable failure) {
@@ -546,53 +532,32 @@ class RpcServerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {SITE_ID, SERVER_ID})
-  void certificateThatExpiresOnAnOpenConnectionIsRefusedByName(String id) throws Exception {
-    NodeConfig serverConfig = federation.loadNode(SERVER_ID);
-    server.close();
-    startServer(serverConfig);
-    Duration lifetime = Duration.ofSeconds(1);
-    ManagedChannel channel;
-    // On a loaded machine, a certificate can expire before the first call.
-    do {
-      lifetime = lifetime.multipliedBy(2);
-      assertThat(lifetime).isLessThan(Duration.ofMinutes(2));
-      serverConfig
-          .getRosters()
-          .activateCommitted(signRenewal(id, Instant.now().plus(lifetime)), Files::write);
-      Identity site = federation.loadNode(SITE_ID).getIdentity();
-      channel = id.equals(SITE_ID) ? openCustomChannel(createClientTls(site)) : openSiteChannel();
-    } while (findCallFailure(channel) != null);
-
-    Thread.sleep(lifetime);
-    assertThat(findCallFailure(channel))
-        .hasMessageContaining("the certificate of " + id + " expired at");
+  @ValueSource(ints = {-89, 89})
+  void admitsAClientWhoseClockIsWrongByDays(int dayCount) throws SSLException {
+    assertThat(findCallFailure(openCustomChannel(createSkewedTls(() -> dayCount)))).isNull();
   }
 
-  @Test
-  void streamEndsAtItsFirstMessageAfterTheCertificateExpires() throws Exception {
-    NodeConfig serverConfig = federation.loadNode(SERVER_ID);
-    server.close();
-    startServer(serverConfig);
-    Duration lifetime = Duration.ofSeconds(1);
-    BlockingClientCall<UploadChunk, Receipt> stream;
-    ManagedChannel channel;
-    // On a loaded machine, a certificate can expire before the stream opens.
-    do {
-      lifetime = lifetime.multipliedBy(2);
-      serverConfig
-          .getRosters()
-          .activateCommitted(signRenewal(SITE_ID, Instant.now().plus(lifetime)), Files::write);
-      channel = openCustomChannel(createClientTls(federation.loadNode(SITE_ID).getIdentity()));
-      stream = AggregatorGrpc.newBlockingV2Stub(channel).upload();
-    } while (findCallFailure(channel) != null);
+  @ParameterizedTest
+  @ValueSource(ints = {-91, 91})
+  void refusesAClientOutsideTheValidityPeriodUntilItsClockIsCorrected(int dayCount)
+      throws SSLException {
+    var skewDayCount = new AtomicInteger(dayCount);
+    SslContextBuilder tls = createSkewedTls(skewDayCount::get);
+    assertConnectionRefused(openCustomChannel(tls));
 
-    Thread.sleep(lifetime);
-    stream.write(UploadChunk.getDefaultInstance());
+    skewDayCount.set(0);
 
-    assertThat(catchThrowable(stream::read))
-        .hasMessageContaining("the certificate of " + SITE_ID + " expired at");
-    assertThat(chunkCount).hasValue(0);
+    assertThat(findCallFailure(openCustomChannel(tls))).isNull();
+  }
+
+  private SslContextBuilder createSkewedTls(IntSupplier skewDayCount) {
+    Identity site = federation.loadNode(SITE_ID).getIdentity();
+    return GrpcSslContexts.forClient()
+        .keyManager(
+            Tls.createKeyManager(
+                () ->
+                    site.getTlsCredentials(
+                        Instant.now().plus(Duration.ofDays(skewDayCount.getAsInt())))));
   }
 
   @ParameterizedTest

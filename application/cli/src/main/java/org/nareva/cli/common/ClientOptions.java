@@ -12,7 +12,6 @@ import org.nareva.client.NodeProber;
 import org.nareva.client.RosterExchange;
 import org.nareva.client.UnavailableException;
 import org.nareva.client.status.FederationStatus;
-import org.nareva.config.CertificateExpiry;
 import org.nareva.config.ConfigException;
 import org.nareva.config.FederationDirectory;
 import org.nareva.config.NodeConfig;
@@ -74,7 +73,7 @@ class ClientOptions {
     return config;
   }
 
-  /** An operator has no running node that would follow the rosters and their renewals. */
+  /** An operator has no running node that would follow the rosters. */
   public static void refreshRoster(NodeConfig operator, Duration commandTimeout)
       throws InterruptedException {
     Duration timeout = commandTimeout.dividedBy(3);
@@ -97,13 +96,7 @@ class ClientOptions {
 
   public ControlReply sendControl(NodeConfig operator, ControlRequest request)
       throws InterruptedException {
-    CertificateExpiry expiry = operator.getCertificateExpiry();
-    Instant now = Instant.now();
-    if (expiry.isExpired(now)) {
-      throw new IllegalStateException(
-          expiry.describeWithAdvice(now)
-              + ", then sign that roster with --emergency, and publish it");
-    }
+
     try (GroupClient client = openClient(operator)) {
       return client.callLeader(AggregatorGrpc.getControlMethod(), request, getTimeout());
     }

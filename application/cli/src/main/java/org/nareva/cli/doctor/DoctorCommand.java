@@ -8,7 +8,6 @@ import org.nareva.cli.common.ClientOptions;
 import org.nareva.cli.common.Output;
 import org.nareva.config.ConfigException;
 import org.nareva.config.NodeConfig;
-import org.nareva.monitoring.NodeCertificates;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -41,13 +40,7 @@ final class DoctorCommand implements Callable<Integer> {
     LocalChecks.runChecks(config, Instant.now(), this::printDiagnosis);
     NetworkChecks.runChecks(config, timeout).forEach(this::printDiagnosis);
     StatisticsCheck.checkRecords(config, timeout).forEach(this::printDiagnosis);
-    // The handshakes above have shown the certificates that a format-1 roster does not describe.
-    Instant now = Instant.now();
-    new NodeCertificates(config)
-        .listPeers().stream()
-            .filter(expiry -> expiry.needsRenewal(now))
-            .map(expiry -> Diagnosis.warn("peer certificate", expiry.describeWithAdvice(now)))
-            .forEach(this::printDiagnosis);
+
     new KeyProvenance(config).checkOrigins().forEach(this::printDiagnosis);
     return failed ? ExitCode.SOFTWARE : ExitCode.OK;
   }

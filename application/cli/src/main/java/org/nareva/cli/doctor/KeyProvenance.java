@@ -9,12 +9,16 @@ import org.nareva.config.Role;
 import org.nareva.config.Roster;
 
 /** Says whose private keys were made by someone else, as far as one node can know. */
-public record KeyProvenance(NodeConfig config) {
+public record KeyProvenance(NodeConfig config, KeyOrigin ownOrigin) {
   private static final int MAX_LISTED_ID_COUNT = 7;
 
   /** Two sets of 5 holders share 3, so with 3 cheating ones two manifests can be unmasked. */
   private static final int MIN_COLLUDING_HOLDER_COUNT =
       2 * Roster.KEY_THRESHOLD - Roster.KEY_HOLDER_COUNT;
+
+  public KeyProvenance(NodeConfig config) {
+    this(config, config.readKeyOrigin());
+  }
 
   /** Returns one result each for this node, the key holders, all other members and the root. */
   List<Diagnosis> checkOrigins() {
@@ -80,7 +84,7 @@ public record KeyProvenance(NodeConfig config) {
     List<String> findings = new ArrayList<>();
     if (!provisionedIds.isEmpty()) {
       findings.add(
-          "made elsewhere, by whoever ran 'nareva init', for %s; replace them with 'nareva enrol renew'"
+          "made elsewhere, by whoever ran 'nareva init', for %s; replace them with 'nareva enrol rekey'"
               .formatted(formatIds(provisionedIds)));
     }
     if (!unknownIds.isEmpty()) {
@@ -101,9 +105,10 @@ public record KeyProvenance(NodeConfig config) {
    * A first roster is either that of {@code init} or signed from requests, so it has one origin.
    */
   private KeyOrigin getOrigin(Member member) {
-    KeyOrigin origin = config.getPeers().getKeyMetadata(member).origin();
-    return origin == KeyOrigin.UNKNOWN && config.getRoster().getVersion() == 1
-        ? config.getPeers().getKeyMetadata(config.getSelf()).origin()
+    KeyOrigin origin = member.keyMetadata().origin();
+    return origin == KeyOrigin.UNKNOWN
+            && (member.id().equals(config.getSelf().id()) || config.getRoster().getVersion() == 1)
+        ? ownOrigin
         : origin;
   }
 

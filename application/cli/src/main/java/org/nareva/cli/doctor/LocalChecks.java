@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 import org.nareva.cli.ledger.LedgerSnapshot;
 import org.nareva.config.CertificateExpiry;
 import org.nareva.config.ConfigException;
-import org.nareva.config.Identity;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.PrivacyUnit;
@@ -53,7 +52,7 @@ public final class LocalChecks {
             "%s is a %s in roster %d of %s"
                 .formatted(self.id(), self.role(), roster.getVersion(), roster.getFederation())));
     report.accept(checkKeys(config));
-    report.accept(checkExpiry("certificate", config.getCertificateExpiry(), now));
+
     checkHttpsCertificate(config, now).ifPresent(report);
     report.accept(checkDisk(config));
     if (self.role() == Role.SITE) {
@@ -77,18 +76,16 @@ public final class LocalChecks {
       return Diagnosis.warn(
           "keys", "cannot read the permissions (" + e + "); run as the node's user");
     }
-    Identity identity = config.getIdentity();
-    return identity.hasMatchingTlsKey()
-        ? Diagnosis.pass("keys", "match the roster, and are private")
-        : Diagnosis.fail("keys", "tls.key is not the key of tls.crt; restore it from a backup");
+    return Diagnosis.pass("keys", "match the roster, and are private");
   }
 
   private static Diagnosis checkExpiry(String subject, CertificateExpiry expiry, Instant now) {
     if (expiry.isExpired(now)) {
-      return Diagnosis.fail(subject, "expired at " + expiry.time() + "; " + expiry.getAdvice());
+      return Diagnosis.fail(
+          subject, "expired at " + expiry.time() + "; " + CertificateExpiry.ADVICE);
     }
     return expiry.needsRenewal(now)
-        ? Diagnosis.warn(subject, "expires at " + expiry.time() + "; " + expiry.getAdvice())
+        ? Diagnosis.warn(subject, "expires at " + expiry.time() + "; " + CertificateExpiry.ADVICE)
         : Diagnosis.pass(subject, "valid until " + expiry.time());
   }
 

@@ -10,8 +10,8 @@ import java.net.ConnectException;
 import java.net.Socket;
 import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -29,7 +29,6 @@ import org.nareva.config.Roster;
 import org.nareva.protocol.v1.RosterSet;
 import org.nareva.protocol.v1.RostersGrpc;
 import org.nareva.transport.Channels;
-import org.nareva.transport.Tls;
 
 /** The doctor's checks of a node's own ports, and of each member that the node dials. */
 final class NetworkChecks {
@@ -152,12 +151,7 @@ final class NetworkChecks {
           "mutual TLS works"
               + (hasHigherRoster ? "; it has a newer roster, which a running node fetches" : ""));
     } catch (StatusRuntimeException e) {
-      Instant now = Instant.now();
-      return createFailure.apply(
-          subject,
-          Tls.findExpiredCertificate(config, target, now)
-              .map(expiry -> expiry.describeState(now))
-              .orElseGet(() -> explainFailure(e)));
+      return createFailure.apply(subject, explainFailure(e));
     } finally {
       channel.shutdownNow();
     }
@@ -172,6 +166,9 @@ final class NetworkChecks {
     }
     if (hasCause.test(UnknownHostException.class)) {
       return "DNS failed (" + message + "); correct DNS, or set HTTPS_PROXY if a proxy is required";
+    }
+    if (hasCause.test(CertificateExpiredException.class)) {
+      return message;
     }
     if (hasCause.test(CertificateException.class)) {
       return "its certificate is not accepted (%s); install the newest roster, and exempt this address from TLS inspection"

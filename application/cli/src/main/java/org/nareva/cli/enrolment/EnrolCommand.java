@@ -3,8 +3,6 @@ package org.nareva.cli.enrolment;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -36,7 +34,7 @@ import picocli.CommandLine.Spec;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       EnrolCommand.Request.class,
-      EnrolCommand.Renew.class,
+      EnrolCommand.Rekey.class,
       EnrolCommand.Install.class
     })
 @SuppressWarnings("NullAway.Init")
@@ -47,26 +45,15 @@ final class EnrolCommand {
   private EnrolCommand() {}
 
   abstract static class KeyGeneration implements Callable<Integer> {
-    private static final int MAX_DAYS = 36_500;
 
     @Spec CommandSpec spec;
 
-    @Option(
-        names = "--days",
-        paramLabel = "N",
-        defaultValue = "730",
-        description = "The certificate's lifetime. Default: 730.")
-    int days;
-
     /** Returns the file of the signing request. */
-    abstract Path generateKeys(Instant expiry) throws IOException;
+    abstract Path generateKeys() throws IOException;
 
     @Override
     public Integer call() throws IOException {
-      if (days < 1 || days > MAX_DAYS) {
-        throw new IllegalArgumentException("--days must be 1 to " + MAX_DAYS + ", not " + days);
-      }
-      Path file = generateKeys(Instant.now().plus(Duration.ofDays(days)));
+      Path file = generateKeys();
       // The roster will pin these keys, so they must outlive a power loss.
       DurableFiles.syncCreated(file.toAbsolutePath().resolveSibling(""));
       PrintWriter out = spec.commandLine().getOut();
@@ -133,9 +120,8 @@ final class EnrolCommand {
     @Nullable Double weight;
 
     @Override
-    Path generateKeys(Instant expiry) throws IOException {
-      return NodeDirectory.create(
-          directory, createPlan(), RootKey.parsePublicKey(rootPublicKey), expiry);
+    Path generateKeys() throws IOException {
+      return NodeDirectory.create(directory, createPlan(), RootKey.parsePublicKey(rootPublicKey));
     }
 
     private NodePlan createPlan() {
@@ -201,14 +187,18 @@ final class EnrolCommand {
     }
   }
 
-  @Command(name = "renew", description = "Create new keys beside the current ones, and a request.")
-  static final class Renew extends KeyGeneration {
+  @Command(
+      name = "rekey",
+      aliases = "renew",
+      description =
+          "Create a signing key that replaces a leaked one, or one from init, and its request.")
+  static final class Rekey extends KeyGeneration {
     @Parameters(paramLabel = "NODE", description = NODE_DESCRIPTION)
     Path path;
 
     @Override
-    Path generateKeys(Instant expiry) throws IOException {
-      return NodeDirectory.open(path).renewKeys(expiry);
+    Path generateKeys() throws IOException {
+      return NodeDirectory.open(path).renewKeys();
     }
   }
 

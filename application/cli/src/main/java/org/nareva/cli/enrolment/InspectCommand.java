@@ -2,9 +2,6 @@ package org.nareva.cli.enrolment;
 
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -65,9 +62,9 @@ final class InspectCommand implements Runnable {
             List.of("Settings", roster.getSettingsJson())));
     out.println();
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("ID", "ROLE", "GROUP", "WEIGHT", "ADDRESS", "EXPIRES", "KEYS FROM"));
+    rows.add(List.of("ID", "ROLE", "GROUP", "WEIGHT", "ADDRESS", "KEYS FROM"));
     for (RosterMember member : roster.getMembersList()) {
-      long expiry = member.getCertificateExpiry();
+
       rows.add(
           List.of(
               member.getId(),
@@ -75,9 +72,6 @@ final class InspectCommand implements Runnable {
               member.getGroup(),
               member.getWeight() == 0 ? "" : Double.toString(member.getWeight()),
               member.getApiAddress(),
-              expiry == 0
-                  ? ""
-                  : LocalDate.ofInstant(Instant.ofEpochSecond(expiry), ZoneOffset.UTC).toString(),
               member.getKeyOrigin()));
     }
     Output.printTable(out, rows);

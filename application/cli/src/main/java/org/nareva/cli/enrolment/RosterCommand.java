@@ -4,8 +4,6 @@ import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -239,7 +237,7 @@ final class RosterCommand {
 
   static void printRequests(PrintWriter out, List<EnrolmentRequest> requests) {
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("ID", "ROLE", "GROUP", "WEIGHT", "ADDRESS", "EXPIRES", "FINGERPRINT"));
+    rows.add(List.of("ID", "ROLE", "GROUP", "WEIGHT", "ADDRESS", "FINGERPRINT"));
     for (EnrolmentRequest request : requests) {
       Member member = request.member();
       rows.add(
@@ -249,7 +247,6 @@ final class RosterCommand {
               member.group(),
               member.role() == Role.SITE ? Double.toString(member.weight()) : "",
               Objects.toString(member.apiAddress(), ""),
-              LocalDate.ofInstant(request.expiry(), ZoneOffset.UTC).toString(),
               request.fingerprint()));
     }
     Output.printTable(out, rows);

@@ -1,7 +1,6 @@
 package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nareva.cli.CommandResult.runCommand;
 
 import com.google.protobuf.ByteString;
@@ -10,9 +9,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.cert.CertificateExpiredException;
-import java.security.cert.X509Certificate;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -30,11 +26,9 @@ import org.nareva.config.NodeConfig;
 import org.nareva.config.NodeDirectory;
 import org.nareva.config.RootKey;
 import org.nareva.config.Roster;
-import org.nareva.config.RosterDraft;
 import org.nareva.config.RosterFiles;
 import org.nareva.privacy.SizeClasses;
 import org.nareva.storage.DurableFiles;
-import org.nareva.transport.Tls;
 
 /** What the enrolment commands and the doctor say about bad input. No node runs. */
 class EnrolmentInputTest {
@@ -219,26 +213,6 @@ class EnrolmentInputTest {
   }
 
   @Test
-  void tlsRefusesAListedCertificateThatHasExpired() throws IOException {
-    Path node = consortium.getNode("north-site-8");
-    EnrolmentRequest expired =
-        EnrolmentRequest.read(NodeDirectory.open(node).renewKeys(Instant.EPOCH.plusSeconds(1)));
-    var draft =
-        new RosterDraft(RootKey.load(consortium.directory.getRootKeyFile()), consortium.rosterFile);
-    draft.replaceMember(
-        new EnrolmentRequest(expired.member(), expired.rootPublicKey(), Instant.MAX, ""));
-    Path file = consortium.createPath();
-    Roster roster = draft.signRoster(file);
-    Consortium.runSuccessfully("enrol", "install", node, file);
-
-    X509Certificate[] chain = {NodeConfig.load(node).getIdentity().getCertificate()};
-    assertThatThrownBy(
-            () -> Tls.createTrustManager(() -> roster, _ -> true).checkClientTrusted(chain, "EC"))
-        .isInstanceOf(CertificateExpiredException.class);
-    assertThat(runCommand("doctor", node).out()).contains("FAIL  certificate: expired");
-  }
-
-  @Test
   void requestRefusesAHostNameThatNoPeerCanDial() {
     Path node = consortium.createPath();
     CommandResult result =
@@ -259,8 +233,7 @@ class EnrolmentInputTest {
   @Test
   void oneRosterMovesAndRenewsASite() throws IOException {
     String id = "north-site-3";
-    Path request =
-        NodeDirectory.open(consortium.getNode(id)).renewKeys(Instant.now().plusSeconds(3600));
+    Path request = NodeDirectory.open(consortium.getNode(id)).renewKeys();
     Path file =
         consortium.signRoster(
             "--add",
@@ -308,7 +281,7 @@ class EnrolmentInputTest {
   void doctorNamesEachProblem() throws IOException {
     Path node = consortium.getNode("north-site-5");
     Files.setPosixFilePermissions(
-        node.resolve("tls.key"), PosixFilePermissions.fromString("rw-r--r--"));
+        node.resolve("signing.key"), PosixFilePermissions.fromString("rw-r--r--"));
     Files.writeString(node.resolve("data"), "a file instead of a directory");
     CommandResult result = runCommand("doctor", node);
     assertThat(result.status()).isEqualTo(1);
@@ -317,8 +290,8 @@ class EnrolmentInputTest {
         .containsPattern("FAIL  north-replica-0 .*no connection");
 
     Path other = consortium.getNode("north-site-6");
-    Files.write(other.resolve("tls.key"), Files.readAllBytes(node.resolve("tls.key")));
-    assertThat(runCommand("doctor", other).out()).contains("tls.key is not the key of tls.crt");
+    Files.write(other.resolve("signing.key"), Files.readAllBytes(node.resolve("signing.key")));
+    assertThat(runCommand("doctor", other).out()).contains("not those that the roster lists");
     Path pending = requestElsewhere("a", consortium.rootPublicKey, "north").getParent();
     assertThat(runCommand("doctor", pending).out())
         .contains("FAIL  configuration", "enrol install");
@@ -329,19 +302,5 @@ class EnrolmentInputTest {
   void doctorChecksTheApiPortOfRegionalReplicas(String id) {
     assertThat(runCommand("doctor", consortium.getNode(id)).out())
         .containsPattern("FAIL  north-replica-1 at .*no connection");
-  }
-
-  @Test
-  void reportsAnExpiringCertificateAndRefusesAnExpiredOne() throws Exception {
-    Instant expiry = Instant.now().plusSeconds(3600);
-    Path node = consortium.getNode("north-site-7");
-    consortium.installRoster(
-        consortium.signRoster("--replace", NodeDirectory.open(node).renewKeys(expiry)),
-        List.of(Path.of("north-site-7.request")));
-    assertThat(runCommand("doctor", node).out()).contains("WARN  certificate");
-    assertSignRefused(
-        "expired at",
-        "--replace",
-        NodeDirectory.open(node).renewKeys(Instant.EPOCH.plusSeconds(1)));
   }
 }

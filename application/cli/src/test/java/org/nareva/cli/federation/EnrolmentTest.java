@@ -14,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -163,10 +162,10 @@ class EnrolmentTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"north-site-2", "north-replica-2"})
-  void renewsACertificate(String id) throws Exception {
+  void replacesASigningKey(String id) throws Exception {
     Path node = consortium.getNode(id);
-    String output = runSuccessfully("enrol", "renew", node, "--days=10");
-    assertThat(runCommand("doctor", node).out()).contains("OK    certificate");
+    String output = runSuccessfully("enrol", "rekey", node);
+    assertThat(runCommand("doctor", node).out()).contains("OK    keys");
     Path request =
         Path.of(output.substring("Send ".length(), output.indexOf(" to the consortium")));
     consortium.installRoster(consortium.publishRoster("--replace", request), List.of(request));
@@ -175,7 +174,7 @@ class EnrolmentTest {
 
     awaitVersion(sites -> sites.contains("north-site-2"));
     awaitReady("north");
-    assertThat(runSuccessfully("doctor", node)).contains("WARN  certificate", "enrol renew");
+    assertThat(runSuccessfully("doctor", node)).contains("OK    keys");
   }
 
   /**
@@ -203,8 +202,7 @@ class EnrolmentTest {
     awaitReady(groupId);
     awaitVersion(_ -> true);
     Member leader = findLeader(groupId);
-    Instant expiry = Instant.now().plus(Duration.ofDays(100));
-    Path request = NodeDirectory.open(consortium.getNode(leader.id())).renewKeys(expiry);
+    Path request = NodeDirectory.open(consortium.getNode(leader.id())).renewKeys();
     consortium.publishRoster("--revoke", leader.id());
     awaitVersion(sites -> sites.size() >= 9);
     assertThat(findLeader(groupId).id()).isNotEqualTo(leader.id());
@@ -227,8 +225,7 @@ class EnrolmentTest {
     String wipedId = replicas.get(0).id();
     String renewedId = replicas.get(1).id();
     runSuccessfully("enrol", "install", consortium.getNode(wipedId), consortium.rosterFile);
-    Instant expiry = Instant.now().plus(Duration.ofDays(100));
-    Path request = NodeDirectory.open(consortium.getNode(renewedId)).renewKeys(expiry);
+    Path request = NodeDirectory.open(consortium.getNode(renewedId)).renewKeys();
     consortium.installRoster(consortium.publishRoster("--replace", request), List.of(request));
     federation.stopNode(renewedId);
     federation.startNode(renewedId);

@@ -7,8 +7,6 @@ import static org.nareva.cli.federation.Consortium.runSuccessfully;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,30 +87,13 @@ class KeyMetadataTest {
   }
 
   @Test
-  void format1KeysAreUnknownUntilTheirCertificateIsPresented() throws Exception {
-    renewKeys(SITE_ID, "keyholder-0");
+  void otherMembersKeysAreUnknownInALaterRosterOfFormat1() throws Exception {
     removeKeyMetadata();
+
     assertThat(runReport())
         .contains(
-            "this node's keys: every key in use is from 'nareva enrol'",
             "key holders' keys: unknown for keyholder-0, keyholder-1,",
             "one party may have had the keys of 3 or more key holders");
-
-    try (var federation = new InProcessFederation(directory)) {
-      for (String id : List.of("keyholder-0", "keyholder-1", "region-0-replica-0")) {
-        federation.startNode(id);
-      }
-      assertThat(runCommand("doctor", directory.path()).out())
-          .contains(FROM_INIT + "keyholder-1;", "unknown for keyholder-2,");
-      assertThat(runCommand("status", directory.path()).out())
-          .contains("the certificate of keyholder-0 expires at", "due for 1 node: keyholder-0.")
-          .doesNotContain("the certificate of " + SITE_ID);
-
-      assertThat(runCommand("doctor", directory.getNodeFile(SITE_ID)).out())
-          .contains("mutual TLS works");
-      assertThat(runCommand("status", directory.path()).out())
-          .contains("the certificate of " + SITE_ID + " expires at");
-    }
   }
 
   @Test
@@ -152,8 +133,7 @@ class KeyMetadataTest {
   }
 
   private EnrolmentRequest requestRenewal(String id) throws IOException {
-    Instant expiry = Instant.now().plus(Duration.ofDays(29));
-    return EnrolmentRequest.read(NodeDirectory.open(directory.getNodeFile(id)).renewKeys(expiry));
+    return EnrolmentRequest.read(NodeDirectory.open(directory.getNodeFile(id)).renewKeys());
   }
 
   private String[] listMemberIds() {
@@ -176,11 +156,10 @@ class KeyMetadataTest {
               each.maxPatientCount(),
               each.apiAddress(),
               each.raftAddress(),
-              each.certificateHash(),
               each.signingKey(),
               List.of(),
               KeyMetadata.UNKNOWN);
-      draft.replaceMember(new EnrolmentRequest(member, root.getPublicKey(), Instant.MAX, ""));
+      draft.replaceMember(new EnrolmentRequest(member, root.getPublicKey(), ""));
     }
     replaceRoster(draft);
   }

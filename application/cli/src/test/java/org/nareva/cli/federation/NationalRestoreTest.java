@@ -17,7 +17,6 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -401,9 +400,7 @@ class NationalRestoreTest {
   }
 
   private void renewNationalKeys(String regionalReplicaId) throws Exception {
-    Path request =
-        NodeDirectory.open(federation.directory.getNodeFile(NATIONAL_ID))
-            .renewKeys(Instant.now().plus(Duration.ofDays(365)));
+    Path request = NodeDirectory.open(federation.directory.getNodeFile(NATIONAL_ID)).renewKeys();
     publishRoster("--replace", request);
     try (var _ = startRosterWatcher(regionalReplicaId)) {
       waitUntil(() -> federation.getStartedConfig(regionalReplicaId).getRoster().getVersion() == 2);

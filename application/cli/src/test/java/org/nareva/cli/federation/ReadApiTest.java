@@ -5,27 +5,38 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.nareva.cli.CommandResult.runCommand;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.KeyStore.PrivateKeyEntry;
+import java.security.cert.Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLContext;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.client.ModelReader;
 import org.nareva.client.ReaderTls;
 import org.nareva.config.HttpConfig;
-import org.nareva.config.Identity;
+import org.nareva.config.NodeConfig;
 import org.nareva.config.NodePlan;
 import org.nareva.documents.Artifact;
+import org.nareva.monitoring.CertificateWarnings;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Version;
 import org.nareva.protocol.v1.VersionChain;
@@ -135,16 +146,66 @@ class ReadApiTest {
     try (var federation = new InProcessFederation(directory, List.of(8), 1, 1, enableHttps)) {
       federation.startNode("national-0");
       URI uri = URI.create("https://localhost:" + federation.getHttpUri("national-0").getPort());
-      Identity renewed = Identity.generate("localhost", Instant.now().plus(Duration.ofDays(29)));
+      PrivateKeyEntry renewed = createCredentials(Instant.now().plus(Duration.ofDays(29)));
 
       writePem(certificateFile, renewed.getCertificate());
       assertHandshakeSucceeds(uri, firstTrust);
-      writePem(keyFile, new PemObject("PRIVATE KEY", renewed.getTlsKey().getEncoded()));
+      writePem(keyFile, new PemObject("PRIVATE KEY", renewed.getPrivateKey().getEncoded()));
       assertHandshakeSucceeds(uri, ReaderTls.createContext(List.of(renewed.getCertificate())));
 
       assertThat(runCommand("doctor", federation.directory.getNodeFile("national-0")).out())
           .contains("WARN  HTTPS certificate: expires at");
+      assertThat(runCommand("status", federation.directory.path()).out())
+          .contains("Warning: the HTTPS certificate of national-0 expires at");
     }
+  }
+
+  @Test
+  void replicaWarnsDailyFrom30DaysBeforeTheExpiryAndAgainAtIt() throws Exception {
+    Path certificateFile = directory.resolve("http.crt");
+    Path keyFile = directory.resolve("http.key");
+    var _ = createCertificate(certificateFile, keyFile);
+    UnaryOperator<NodePlan> enableHttps =
+        node ->
+            node.http() == null
+                ? node
+                : node.withHttp(
+                    new HttpConfig(node.http().listen(), certificateFile, keyFile, null));
+    try (var federation = new InProcessFederation(directory, List.of(8), 1, 1, enableHttps)) {
+      NodeConfig config = federation.directory.loadNode("national-0");
+      var warnings = new CertificateWarnings(config);
+      Instant expiry = config.findHttpsExpiry().orElseThrow().time();
+      Instant start = expiry.minus(Duration.ofDays(30)).plusSeconds(1);
+
+      assertThat(warnings.pollWarnings(start.minusSeconds(1))).isEmpty();
+      assertThat(warnings.pollWarnings(start)).singleElement().asString().contains("0 expires");
+      assertThat(warnings.pollWarnings(start.plus(Duration.ofHours(23)))).isEmpty();
+      assertThat(warnings.pollWarnings(start.plus(Duration.ofDays(1)))).hasSize(1);
+      assertThat(warnings.pollWarnings(expiry)).hasSize(1);
+      assertThat(warnings.pollWarnings(expiry.plusSeconds(1)))
+          .singleElement()
+          .asString()
+          .contains("0 expired");
+    }
+  }
+
+  private static PrivateKeyEntry createCredentials(Instant expiry) throws Exception {
+    var name = new X500Name("CN=localhost");
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(256);
+    KeyPair keys = generator.generateKeyPair();
+    var holder =
+        new JcaX509v3CertificateBuilder(
+                name,
+                BigInteger.ONE,
+                Date.from(Instant.EPOCH),
+                Date.from(expiry),
+                name,
+                keys.getPublic())
+            .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()));
+    return new PrivateKeyEntry(
+        keys.getPrivate(),
+        new Certificate[] {new JcaX509CertificateConverter().getCertificate(holder)});
   }
 
   private static void assertHandshakeSucceeds(URI uri, SSLContext trust) throws Exception {
@@ -169,10 +230,10 @@ class ReadApiTest {
 
   /** Writes a self-signed certificate for localhost, and returns a context that trusts it. */
   private static SSLContext createCertificate(Path certificateFile, Path keyFile) throws Exception {
-    Identity identity = Identity.generate("localhost");
-    writePem(certificateFile, identity.getCertificate());
-    writePem(keyFile, new PemObject("PRIVATE KEY", identity.getTlsKey().getEncoded()));
-    return ReaderTls.createContext(List.of(identity.getCertificate()));
+    PrivateKeyEntry credentials = createCredentials(Instant.now().plus(Duration.ofDays(90)));
+    writePem(certificateFile, credentials.getCertificate());
+    writePem(keyFile, new PemObject("PRIVATE KEY", credentials.getPrivateKey().getEncoded()));
+    return ReaderTls.createContext(List.of(credentials.getCertificate()));
   }
 
   private static void writePem(Path file, Object content) throws IOException {

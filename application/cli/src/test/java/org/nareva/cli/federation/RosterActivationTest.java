@@ -115,7 +115,7 @@ class RosterActivationTest {
     for (String groupId : List.of(Roster.NATIONAL_GROUP, revoked.group())) {
       List<Member> replicas = federation.roster.getReplicas(groupId);
       assertThat(replicas.stream().filter(each -> !each.id().equals(id)))
-          .allMatch(each -> getRoster(each.id()).isRevoked(revoked.certificateHash()))
+          .allMatch(each -> getRoster(each.id()).isRevoked(revoked.signingKey()))
           .allMatch(each -> getRoster(each.id()).getVersion() == 1);
     }
     if (revoked.role().isAggregator()) {

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -93,7 +92,7 @@ class RosterChangesTest {
     signRoster(draft -> draft.rotateRootKey(successor));
     root = successor;
     NodeConfig national = renewKeys(NATIONAL_ID);
-    Files.delete(national.getFile().resolveSibling("tls.key"));
+    Files.delete(national.getFile().resolveSibling("signing.key"));
     national.getRosters().activateRoster(certifyRoster(national.getRoster()), DurableFiles::write);
 
     try (var _ = KeyHolderNode.start(holder, List.of(), _ -> {})) {
@@ -185,15 +184,13 @@ class RosterChangesTest {
     return signRoster(
         draft -> {
           for (Member member : List.of(replica, site)) {
-            draft.addMember(new EnrolmentRequest(member, root.getPublicKey(), Instant.MAX, ""));
+            draft.addMember(new EnrolmentRequest(member, root.getPublicKey(), ""));
           }
         });
   }
 
   private NodeConfig renewKeys(String id) throws IOException {
-    Path request =
-        NodeDirectory.open(directory.getNodeFile(id))
-            .renewKeys(Instant.now().plus(Duration.ofDays(100)));
+    Path request = NodeDirectory.open(directory.getNodeFile(id)).renewKeys();
     signRoster(draft -> draft.replaceMember(EnrolmentRequest.read(request)));
     return directory.loadNode(id);
   }

@@ -49,7 +49,7 @@ class RosterProceduresTest {
   void nodeStartsWithoutItsFormerPrivateKeys() throws IOException {
     for (int number = 2; number <= 8; number++) {
       renewKeys(number);
-      Files.deleteIfExists(node.resolve("keys-" + (number - 1)).resolve("tls.key"));
+      Files.deleteIfExists(node.resolve("keys-" + (number - 1)).resolve("signing.key"));
 
       assertThat(NodeConfig.load(node).getRoster().getVersion()).isEqualTo(number);
     }
@@ -210,7 +210,7 @@ class RosterProceduresTest {
   }
 
   private void renewKeys(int expectedNumber) {
-    runSuccessfully("enrol", "renew", node);
+    runSuccessfully("enrol", "rekey", node);
     Path request = node.resolve("keys-" + expectedNumber).resolve(NODE_ID + ".request");
     consortium.rosterFile = consortium.signRoster("--replace", request);
     runSuccessfully("enrol", "install", node, consortium.rosterFile);

@@ -10,9 +10,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -23,29 +21,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.cli.JvmCommand;
 import org.nareva.cli.Main;
-import org.nareva.client.RosterExchange;
 import org.nareva.config.Address;
-import org.nareva.config.CertifiedRoster;
-import org.nareva.config.EnrolmentRequest;
 import org.nareva.config.FederationDirectory;
 import org.nareva.config.FederationFile;
 import org.nareva.config.FreePorts;
-import org.nareva.config.Identity;
 import org.nareva.config.Member;
-import org.nareva.config.NodeConfig;
-import org.nareva.config.NodeDirectory;
 import org.nareva.config.Provisioner;
 import org.nareva.config.Role;
-import org.nareva.config.RootKey;
-import org.nareva.config.Roster;
-import org.nareva.config.RosterDraft;
 import org.nareva.config.Schedule;
 import org.nareva.config.Settings;
-import org.nareva.monitoring.CertificateWarnings;
 import org.nareva.monitoring.PrometheusMonitor;
 import org.nareva.privacy.Budget;
-import org.nareva.protocol.v1.RosterCertificate;
-import org.nareva.storage.DurableFiles;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -127,87 +113,6 @@ class MonitoringTest {
     Files.move(detachedDirectory, dataDirectory);
     waitForBody(address, "/readyz", "^ready");
     waitForBody(address, "/metrics", gauge + "0.0");
-  }
-
-  @Test
-  void nodeWithAnExpiredCertificateSaysSoAndIsReadyAfterItsRenewal() throws Exception {
-    String id = "keyholder-0";
-    try {
-      Address holder = startProcess(List.of(federation.loadNode(id).getSelf()));
-      waitForBody(holder, "/readyz", "^ready");
-
-      sendRoster(id, renewKeys(id, Instant.EPOCH.plusSeconds(1)));
-      String message = "the certificate of keyholder-0 expired at 1970-01-01T00:00:01Z";
-      waitForBody(holder, "/readyz", "^not ready: .*" + message);
-      assertThat(fetch(holder, "/readyz").statusCode()).isEqualTo(503);
-      assertThat(fetch(holder, "/metrics").body())
-          .containsPattern("nareva_ready\\{.*} 0.0")
-          .containsPattern(
-              "nareva_certificate_expiry_timestamp_seconds\\{.*member=\"keyholder-0\".*} 1.0\n");
-      waitForText(() -> Files.readString(directory.resolve(id + ".log")), "ERROR.*" + message);
-
-      sendRoster(id, renewKeys(id, Instant.now().plus(Duration.ofDays(29))));
-      waitForBody(holder, "/readyz", "^ready");
-      waitForBody(holder, "/metrics", "member=\"keyholder-0\".*} [\\d.]+E9");
-      waitForText(
-          () -> Files.readString(directory.resolve(id + ".log")),
-          "WARN.*certificate of keyholder-0 expires at");
-    } finally {
-      processes.forEach(process -> process.destroyForcibly().onExit().join());
-    }
-  }
-
-  @Test
-  void peerWarnsDailyFrom30DaysBeforeAnExpiryAndAgainAtIt() throws IOException {
-    Instant expiry = Instant.parse("2030-01-31T00:00:00Z");
-    var _ = renewKeys("keyholder-0", expiry);
-    var warnings = new CertificateWarnings(federation.loadNode("national-0"));
-    Instant start = expiry.minus(Duration.ofDays(30)).plusSeconds(1);
-
-    assertThat(warnings.pollWarnings(start.minusSeconds(1))).isEmpty();
-    assertThat(warnings.pollWarnings(start))
-        .singleElement()
-        .asString()
-        .contains("keyholder-0 expires");
-    assertThat(warnings.pollWarnings(start.plus(Duration.ofHours(23)))).isEmpty();
-    assertThat(warnings.pollWarnings(start.plus(Duration.ofDays(1)))).hasSize(1);
-    assertThat(warnings.pollWarnings(expiry)).hasSize(1);
-    assertThat(warnings.pollWarnings(expiry.plusSeconds(1)))
-        .singleElement()
-        .asString()
-        .contains("keyholder-0 expired");
-  }
-
-  /** Returns the national replica, with a certified roster whose new keys may have expired. */
-  private NodeConfig renewKeys(String id, Instant expiry) throws IOException {
-    NodeConfig national = federation.loadNode("national-0");
-    Path node = federation.getNodeFile(id);
-    EnrolmentRequest request = EnrolmentRequest.read(NodeDirectory.open(node).renewKeys(expiry));
-    var draft =
-        new RosterDraft(RootKey.load(federation.getRootKeyFile()), federation.getRosterFile());
-    draft.replaceMember(
-        new EnrolmentRequest(request.member(), request.rootPublicKey(), Instant.MAX, ""));
-    Path file = directory.resolve("roster-" + expiry.getEpochSecond());
-    draft.signRoster(file);
-    Files.copy(file, federation.getRosterFile(), StandardCopyOption.REPLACE_EXISTING);
-    Roster roster = national.readRoster(file);
-    var certificate = RosterCertificate.newBuilder();
-    for (Member holder : roster.getKeyHolders()) {
-      if (!holder.id().equals(id)) {
-        Identity identity = federation.loadNode(holder.id()).getIdentity();
-        certificate.putSignatures(holder.id(), CertifiedRoster.signVote(roster, identity));
-      }
-    }
-    national
-        .getRosters()
-        .activateRoster(new CertifiedRoster(roster, certificate.build()), DurableFiles::write);
-    return national;
-  }
-
-  private static void sendRoster(String id, NodeConfig national) {
-    var _ =
-        new RosterExchange(national, TIMEOUT)
-            .exchangeWithServer(national.getRoster().findMember(id).orElseThrow());
   }
 
   @Test

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ import org.nareva.config.Settings;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.ExpiringCertificate;
 import org.nareva.protocol.v1.KeyHolderStatus;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
@@ -71,7 +73,7 @@ class FederationStatusTest {
 
   private FederationStatus createStatus() {
     return FederationStatus.create(
-        new NodeStatuses(roster, replicas, holders, failures, List.of()), Instant.EPOCH);
+        new NodeStatuses(roster, replicas, holders, failures), Instant.EPOCH);
   }
 
   private void failProbe(String id, State state) {
@@ -149,11 +151,24 @@ class FederationStatusTest {
   }
 
   @Test
-  void expiredCertificatesAreTheFirstProblem() {
-    List.of("national-0", "national-1").forEach(id -> failProbe(id, State.EXPIRED));
+  void httpsCertificateIsReportedFrom30DaysBeforeItsExpiry() {
+    long limit = Duration.ofDays(30).toSeconds();
+    replicas.compute(
+        "national-0",
+        (_, status) ->
+            status.toBuilder()
+                .setHttpsCertificate(ExpiringCertificate.newBuilder().setExpiry(limit - 1))
+                .build());
+    replicas.compute(
+        "national-1",
+        (_, status) ->
+            status.toBuilder()
+                .setHttpsCertificate(ExpiringCertificate.newBuilder().setExpiry(limit))
+                .build());
 
-    assertThat(createStatus().problems().getFirst().summary())
-        .isEqualTo("The certificate has expired on 2 servers: national-0, national-1.");
+    assertThat(createStatus().problems())
+        .extracting(problem -> problem.summary())
+        .contains("HTTPS certificate renewal is due for 1 node: national-0.");
   }
 
   @Test

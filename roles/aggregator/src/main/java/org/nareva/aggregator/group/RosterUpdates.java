@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -17,7 +16,6 @@ import org.nareva.aggregator.rounds.TierRole;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Tier;
-import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.CommittedRoster;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.client.Blobs;
@@ -143,12 +141,6 @@ public final class RosterUpdates implements AutoCloseable {
     if (replica.group.isLeader()) {
       commitIfNewer(state, rosters.getState().published());
       certifyActiveRoster();
-      if (replica.recovery.isConfirmed()) {
-        for (Command decline :
-            Rosters.declineExpiredRegions(state, replica.getRoster(), Instant.now())) {
-          replica.commit(decline);
-        }
-      }
     }
     change.await(Rosters.hasPendingRoster(state) ? INTERVAL : IDLE_INTERVAL);
   }

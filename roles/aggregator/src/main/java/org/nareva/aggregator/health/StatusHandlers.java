@@ -1,6 +1,5 @@
 package org.nareva.aggregator.health;
 
-import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
@@ -20,11 +19,11 @@ import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.state.TrainerFailures;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
-import org.nareva.client.ExpiringCertificates;
 import org.nareva.config.Member;
 import org.nareva.config.Role;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.ExpiringCertificate;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.StatusDetails;
 import org.nareva.protocol.v1.StatusRequest;
@@ -164,8 +163,14 @@ public final class StatusHandlers {
         .setPaused(!state.getPauseCause().isEmpty())
         .setPauseCause(state.getPauseCause())
         .setFailureEvidence(TrainerFailures.getEvidence(state))
-        .addAllExpiringCertificates(
-            new ExpiringCertificates(replica.config, Instant.now()).createReport())
+        .setHttpsCertificate(
+            ExpiringCertificate.newBuilder()
+                .setExpiry(
+                    replica
+                        .config
+                        .findHttpsExpiry()
+                        .map(expiry -> expiry.time().getEpochSecond())
+                        .orElse(0L)))
         .build();
   }
 

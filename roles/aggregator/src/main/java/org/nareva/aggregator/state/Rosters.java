@@ -1,13 +1,7 @@
 package org.nareva.aggregator.state;
 
-import java.time.Instant;
-import java.util.List;
-import org.nareva.aggregator.v1.ChildAnswer;
-import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.CommittedRoster;
 import org.nareva.aggregator.v1.GroupState;
-import org.nareva.config.Member;
-import org.nareva.config.Roster;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;
@@ -41,44 +35,6 @@ public final class Rosters {
 
   public static boolean hasPendingRoster(GroupState state) {
     return getLast(state).getVersion() > getActive(state).getVersion();
-  }
-
-  /**
-   * Returns the commands that end the round's wait for each region that has no majority of valid
-   * certificates. Such a region cannot deliver, since a renewal takes effect only after the round.
-   */
-  public static List<Command> declineExpiredRegions(GroupState state, Roster active, Instant now) {
-    return state.getRound().getChildrenList().stream()
-        .filter(region -> hasPendingRoster(state) && Rounds.isUndecided(region))
-        .filter(
-            region ->
-                !hasValidMajority(
-                    active.getReplicas(
-                        Assignments.getAssigneeId(region.getId(), region.getAssignment())),
-                    now))
-        .map(
-            region ->
-                Commands.forChild(state.getRound().getNumber(), region.getId())
-                    .setAssignmentNumber(region.getAssignment().getNumber())
-                    .setAnswer(
-                        ChildAnswer.newBuilder()
-                            .setRefusal(
-                                RefusedException.createRefusal(
-                                    Reason.UNAUTHORIZED,
-                                    "its replicas' certificates have expired")))
-                    .build())
-        .toList();
-  }
-
-  private static boolean hasValidMajority(List<Member> replicas, Instant now) {
-    return replicas.stream()
-            .filter(
-                replica -> {
-                  Instant expiry = replica.keyMetadata().expiry();
-                  return expiry == null || !now.isAfter(expiry);
-                })
-            .count()
-        > replicas.size() / 2;
   }
 
   static boolean isActiveOrNewer(GroupState state, BlobRef file) {

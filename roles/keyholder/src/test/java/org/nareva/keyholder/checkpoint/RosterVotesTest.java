@@ -226,6 +226,6 @@ class RosterVotesTest {
   private static void assertKeepsRevocations(Roster earlier, Roster later) {
     assertThat(earlier.getRevocations())
         .as("no revocation is undone")
-        .allMatch(each -> later.isRevoked(each.getCertificateHash()));
+        .allMatch(each -> later.isRevoked(each.getSigningKey()));
   }
 }

@@ -98,7 +98,7 @@ class ClippingTest {
     ByteString key = ByteString.EMPTY;
     var site =
         new Member(
-            "a", Role.SITE, "north", 1, 1000, null, null, key, key, List.of(), KeyMetadata.UNKNOWN);
+            "a", Role.SITE, "north", 1, 1000, null, null, key, List.of(), KeyMetadata.UNKNOWN);
     float[] sum = new float[DIMENSION];
     sum[0] = 3e20f;
     sum[DIMENSION - 1] = -4e20f;

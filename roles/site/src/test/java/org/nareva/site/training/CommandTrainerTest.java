@@ -243,7 +243,7 @@ class CommandTrainerTest {
       strings = {
         ".",
         "link",
-        "federation/nodes/north-site-0/tls.key",
+        "federation/nodes/north-site-0/signing.key",
         "federation/nodes/north-site-0/keys-2"
       })
   void refusesToShowTheNodesFiles(String path) throws Exception {

@@ -130,7 +130,7 @@ public record FederationStatus(
     Certificate(CertificateExpiry expiry, Instant now) {
       this(
           expiry.memberId(),
-          expiry.kind().name().toLowerCase(Locale.ROOT),
+          "https",
           expiry.time().toString(),
           expiry.isExpired(now),
           expiry.describeWithAdvice(now));
@@ -188,7 +188,7 @@ public record FederationStatus(
             .map(member -> createHolder(member.id(), replies, national))
             .toList(),
         listFailures(replies),
-        replies.expiringCertificates().stream()
+        replies.listExpiringCertificates(now).stream()
             .map(expiry -> new Certificate(expiry, now))
             .toList(),
         new ProblemFinder(replies, sites).findProblems(now),

@@ -63,10 +63,10 @@ final class ProblemFinder {
     checkFiles();
     addProblem(
         WARNING,
-        replies.expiringCertificates().stream().map(CertificateExpiry::memberId).distinct(),
-        "Certificate renewal is due for",
+        replies.listExpiringCertificates(now).stream().map(CertificateExpiry::memberId),
+        "HTTPS certificate renewal is due for",
         "node",
-        "'nareva status' shows the dates and the commands.");
+        "'nareva status' shows the dates.");
     problems.sort(Comparator.comparing(Problem::severity));
     return problems;
   }
@@ -85,7 +85,7 @@ final class ProblemFinder {
         ids.stream(),
         "Authentication or the status call fails at",
         "server",
-        "Each may be healthy. Check the certificates and the roster at both ends. The first cause: %s."
+        "Each may be healthy. Check the roster, the release and the clock at both ends. The first cause: %s."
             .formatted(replies.getFailure(ids.getFirst()).cause()));
   }
 
@@ -102,12 +102,7 @@ final class ProblemFinder {
   }
 
   private void checkServers(List<String> downRegionIds) {
-    addProblem(
-        CRITICAL,
-        listIdsInState(ProbeFailure.State.EXPIRED),
-        "The certificate has expired on",
-        "server",
-        "A restart does not help. Run 'nareva enrol renew' on each, and install the next roster.");
+
     addProblem(
         CRITICAL,
         listIdsInState(ProbeFailure.State.OUTDATED),

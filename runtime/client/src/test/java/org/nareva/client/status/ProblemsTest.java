@@ -305,7 +305,6 @@ class ProblemsTest {
       holders.remove(id);
       failures.put(id, new ProbeFailure(ProbeFailure.State.DOWN, ""));
     }
-    return FederationStatus.create(
-        new NodeStatuses(roster, replicas, holders, failures, List.of()), NOW);
+    return FederationStatus.create(new NodeStatuses(roster, replicas, holders, failures), NOW);
   }
 }
