@@ -49,30 +49,29 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, group: north}
             exp_annotations: {summary: Group north has no leader.}
-  - name: a certificate alerts 30 days before its expiry and after it, until any node knows its renewal
+  - name: an HTTPS certificate alerts 30 days before its expiry and after it, until it is replaced
     interval: 1m
     input_series:
       # 30 days and 10 minutes
       - {series: 'nareva_certificate_expiry_timestamp_seconds{node="national-0", member="national-0", kind="https"}', values: 2592600x40}
-      - {series: 'nareva_certificate_expiry_timestamp_seconds{node="keyholder-0", member="keyholder-0", kind="roster"}', values: 600x40}
-      - {series: 'nareva_certificate_expiry_timestamp_seconds{node="national-0", member="keyholder-0", kind="roster"}', values: 600x20 63072000x20}
+      - {series: 'nareva_certificate_expiry_timestamp_seconds{node="national-1", member="national-1", kind="https"}', values: 600x20 63072000x20}
     alert_rule_test:
       - {eval_time: 5m, alertname: NarevaCertificateExpired, exp_alerts: []}
       - eval_time: 5m
         alertname: NarevaCertificateExpiring
         exp_alerts:
-          - exp_labels: {severity: warning, member: keyholder-0, kind: roster}
-            exp_annotations: {summary: The roster certificate of keyholder-0 expires within 30 days.}
+          - exp_labels: {severity: warning, member: national-1, kind: https}
+            exp_annotations: {summary: The HTTPS certificate of national-1 expires within 30 days.}
       - eval_time: 15m
         alertname: NarevaCertificateExpiring
         exp_alerts:
           - exp_labels: {severity: warning, member: national-0, kind: https}
-            exp_annotations: {summary: The https certificate of national-0 expires within 30 days.}
+            exp_annotations: {summary: The HTTPS certificate of national-0 expires within 30 days.}
       - eval_time: 15m
         alertname: NarevaCertificateExpired
         exp_alerts:
-          - exp_labels: {severity: critical, member: keyholder-0, kind: roster}
-            exp_annotations: {summary: The roster certificate of keyholder-0 has expired.}
+          - exp_labels: {severity: critical, member: national-1, kind: https}
+            exp_annotations: {summary: The HTTPS certificate of national-1 has expired.}
       - {eval_time: 30m, alertname: NarevaCertificateExpired, exp_alerts: []}
   - name: a problem with a site's records alerts until it is corrected
     interval: 1m

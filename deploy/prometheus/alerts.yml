@@ -18,15 +18,14 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} is not ready. Its log names the peer that it waits for."}
-      # Several nodes report each certificate. One with an old roster reports the earlier expiry.
       - alert: NarevaCertificateExpiring
         expr: (max by (member, kind) (nareva_certificate_expiry_timestamp_seconds) - time() >= 0) < 30 * 86400
         labels: {severity: warning}
-        annotations: {summary: "The {{ $labels.kind }} certificate of {{ $labels.member }} expires within 30 days."}
+        annotations: {summary: "The HTTPS certificate of {{ $labels.member }} expires within 30 days."}
       - alert: NarevaCertificateExpired
         expr: max by (member, kind) (nareva_certificate_expiry_timestamp_seconds) < time()
         labels: {severity: critical}
-        annotations: {summary: "The {{ $labels.kind }} certificate of {{ $labels.member }} has expired."}
+        annotations: {summary: "The HTTPS certificate of {{ $labels.member }} has expired."}
       - alert: NarevaDiskLow
         expr: nareva_disk_free_bytes / nareva_disk_size_bytes < 0.1
         for: 10m

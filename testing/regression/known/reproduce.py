@@ -16,11 +16,9 @@ import signal
 import struct
 import subprocess
 import sys
-import sysconfig
 import tempfile
 import time
 import traceback
-from datetime import datetime
 from pathlib import Path
 from typing import NamedTuple
 
@@ -581,70 +579,6 @@ def check_upload_power_loss(federation, options):
         federation.start_processes(*replica_ids)
 
     return run_upload_scenario(federation, inject_fault)
-
-
-def sign_renewal(federation, node_id, previous_roster, roster, lifetime_s=None):
-    """Signs `roster` with new keys for `node_id`. For `lifetime_s`, only `enrol renew` runs with an earlier clock."""
-    arguments, environment = [], {}
-    if lifetime_s:
-        library = os.environ.get("FAKETIME_LIBRARY") or next(
-            Path(os.sep).glob(f"usr/lib/{sysconfig.get_config_var('MULTIARCH')}/faketime/libfaketimeMT.so.1"),
-            None,
-        )
-        if not library:
-            raise HarnessError("install libfaketime, or set FAKETIME_LIBRARY")
-        arguments = ["--days", "1"]
-        environment = {
-            "LD_PRELOAD": str(library),
-            "FAKETIME": f"-{86400 - lifetime_s}",
-            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-            "FAKETIME_FORCE_MONOTONIC_FIX": "0",
-        }
-    directory = federation.get_node_directory(node_id)
-    federation.run_command("enrol", "renew", directory, *arguments, environment=environment)
-    federation.run_command(
-        "roster",
-        "sign",
-        "--root-key",
-        federation.directory / "root.key",
-        "--from",
-        previous_roster,
-        "--replace",
-        max(directory.glob("keys-*/*.request")),
-        "-o",
-        roster,
-    )
-
-
-def check_renewal_stall(federation, options):
-    """Item 11. The region's certificate expires in a round, and is then renewed. Control: no round is open."""
-    federation.create_nodes(
-        build_config({"a": (1, 8)}, schedule='deadline = "240s"\ngrace = "20s"\nstart_paused = true')
-    )
-    # The duration of `init` predicts the set-up time on a loaded machine.
-    lifetime_s = 80 + 6 * round(time.monotonic() - federation.start_time)
-    federation.set_policy(federation.list_nodes("a-site-*"), training_duration="160s")
-    sign_renewal(federation, "a-replica-0", federation.directory / "roster", "roster-2", lifetime_s)
-    federation.run_command("enrol", "install", federation.get_node_directory("a-replica-0"), "roster-2")
-    federation.start_federation()
-    sign_renewal(federation, "a-replica-0", "roster-2", "roster-3")
-    expiry = federation.wait_for_log("a-replica-0", r"a-replica-0 expires at (\S+)Z")[1]
-    expiry_time = datetime.fromisoformat(expiry + "+00:00").timestamp()
-    if not options.control:
-        time.sleep(max(0, expiry_time - 80 - time.time()))
-        federation.run_command("resume", federation.directory)
-        federation.wait_for_log("a-replica-0", "round 1: spec", expiry_time - 5 - time.time())
-    federation.wait_for_log("a-replica-0", "ERROR.*a-replica-0 expired at", 300)
-    federation.log_event(federation.run_command("roster", "publish", federation.directory, "roster-3").stdout.strip())
-    start_time = time.monotonic()
-    federation.wait_for_log("a-replica-0", "now uses roster 3", 300)
-    delay_s = time.monotonic() - start_time
-    refusals = re.findall(r"round \d+: refused.*", federation.read_log("national-0"))
-    paid_count = federation.read_log("sites").count("round 1: spend recorded")
-    return delay_s > 60, (
-        f"the region adopted the renewal {delay_s:.0f} s after publication (deadline 240 s, "
-        f"grace 20 s); {paid_count} sites paid; {refusals}"
-    )
 
 
 RECORDS_TABLE = '[records]\nlabel = "outcome"\ncategorical = ["code"]\nnumeric = ["value"]\n'

@@ -184,29 +184,9 @@ class Federation:
             time.sleep(0.3)
         return False
 
-    def renew_keys(self, node_id, *options, prefix=()):
-        output = self.run_checked("enrol", "renew", self.get_directory(node_id), *options, prefix=prefix)
+    def renew_keys(self, node_id):
+        output = self.run_checked("enrol", "renew", self.get_directory(node_id))
         return Path(re.search(r"Send (\S+) to", output)[1])
-
-    def renew_with_expiry(self, node_id, expiry_time):
-        """Runs 'enrol renew --days 1' with its wall clock at one day before the Unix time expiry_time."""
-        paths = subprocess.run(["dpkg", "-L", "libfaketime"], capture_output=True, text=True).stdout.split()
-        libraries = [path for path in paths if path.endswith("libfaketime.so.1")]
-        require_condition(libraries, "the package libfaketime is not installed")
-        wall_clock = time.strftime("%Y-%m-%d %H:%M:%S", time.gmtime(expiry_time - 86400))
-        return self.renew_keys(
-            node_id,
-            "--days",
-            "1",
-            prefix=[
-                "env",
-                f"LD_PRELOAD={libraries[0]}",
-                "TZ=UTC",
-                f"FAKETIME={wall_clock}",
-                "FAKETIME_DONT_FAKE_MONOTONIC=1",
-                "FAKETIME_FORCE_MONOTONIC_FIX=0",
-            ],
-        )
 
     def count_releases(self, site_id):
         output = self.run_checked("ledger", self.get_directory(site_id), "--csv")

@@ -22,7 +22,6 @@ def check_rejoin(federation, is_control):
     require_condition(federation.wait_for_versions(3), "no version after the renewal")
     federation.install_roster(*national_ids)
     for node_id in [] if is_control else national_ids:
-        (federation.get_directory(node_id) / "tls.key").unlink()
         (federation.get_directory(node_id) / "signing.key").unlink()
     for node_id in STOPPED_IDS:
         federation.start_process(node_id)

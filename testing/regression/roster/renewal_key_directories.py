@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """O6: the documented cleanup after a renewal must leave the node its current keys.
 
-enrolment.md: "delete the old tls.key and signing.key, or the older keys-N". The script renews three times, and
-after each deletes every keys-N but the highest. With --delete-key-files it instead deletes the two key files of the
+enrolment.md: "delete the old signing.key, or the older keys-N". The script renews three times, and
+after each deletes every keys-N but the highest. With --delete-key-files it instead deletes the key file of the
 previous keys, wherever they are. --control deletes nothing.
 """
 
@@ -24,7 +24,6 @@ def check_cleanup(federation, is_control):
         require_condition(federation.try_sign_roster("--replace", request).returncode == 0, "roster sign failed")
         federation.install_roster(NODE_ID)
         if not is_control and (previous_directory == directory or "--delete-key-files" in sys.argv):
-            (previous_directory / "tls.key").unlink()
             (previous_directory / "signing.key").unlink()
         elif not is_control:
             for older_directory in sorted(directory.glob("keys-*"), key=lambda path: int(path.name[5:]))[:-1]:
