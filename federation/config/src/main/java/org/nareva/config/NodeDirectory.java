@@ -67,7 +67,9 @@ public final class NodeDirectory {
   }
 
   /** Writes new keys, {@code node.toml} and a signing request into a new or empty directory. */
-  public static Path create(Path path, @Nullable Path dataDirectory, NodePlan node, ByteString rootPublicKey) throws IOException {
+  public static Path create(
+      Path path, @Nullable Path dataDirectory, NodePlan node, ByteString rootPublicKey)
+      throws IOException {
     ConfigFiles.requireEmpty(path);
     Identity identity = Identity.generate(node.id());
     Member member = node.createMember(identity, KeyOrigin.ENROLMENT);

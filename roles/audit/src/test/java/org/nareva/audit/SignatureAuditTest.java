@@ -322,7 +322,8 @@ class SignatureAuditTest extends AuditFixture {
             Endpoint.allocateLoopback(),
             Endpoint.allocateLoopback().listenAddress());
     Path request =
-        NodeDirectory.create(machine, null, plan, RosterSigner.getRootPublicKey(federationDirectory));
+        NodeDirectory.create(
+            machine, null, plan, RosterSigner.getRootPublicKey(federationDirectory));
     Roster published = signNextRoster(draft -> draft.replaceMember(EnrolmentRequest.read(request)));
     serveCertifiedRoster(published);
     Files.write(NodeDirectory.open(machine).getRosterFile(), published.toBytes().toByteArray());

@@ -293,7 +293,8 @@ class SpendDoubtTest {
             .filter(plan -> config.getRoster().findMember(plan.id()).isEmpty())
             .findAny()
             .orElseThrow();
-    Path request = NodeDirectory.create(directory.resolve("site"), null, ninthSite, root.getPublicKey());
+    Path request =
+        NodeDirectory.create(directory.resolve("site"), null, ninthSite, root.getPublicKey());
     var removal = new RosterDraft(root, site.federation.nodes.getRosterFile());
     removal.addMember(EnrolmentRequest.read(request));
     removal.setOrganization(ninthSite.id(), "ninth");

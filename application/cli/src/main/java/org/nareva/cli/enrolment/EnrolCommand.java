@@ -127,7 +127,8 @@ final class EnrolCommand {
 
     @Override
     Path generateKeys() throws IOException {
-      return NodeDirectory.create(directory, dataDirectory, createPlan(), RootKey.parsePublicKey(rootPublicKey));
+      return NodeDirectory.create(
+          directory, dataDirectory, createPlan(), RootKey.parsePublicKey(rootPublicKey));
     }
 
     private NodePlan createPlan() {
