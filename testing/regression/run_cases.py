@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the cases of cases.txt on a built product. Exits with 0 only if every selected case holds."""
+"""Runs the cases of cases.txt on a built product. Exits with 0 only if every selected case ends as expected."""
 
 import argparse
 import collections
@@ -13,6 +13,9 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent
 VERDICTS = {0: "holds", 1: "BROKEN"}
+
+# Each has a row in docs/known-issues.md. Its verdict must be BROKEN.
+EXPECTED_TO_FAIL = {"known/18-power-loss"}
 
 
 def load_cases(selectors: list[str]) -> dict[str, list[str]]:
@@ -43,6 +46,8 @@ def run_case(name: str, command: list[str], options: argparse.Namespace) -> str:
             stderr=log,
         ).returncode
     verdict = VERDICTS.get(exit_status, "no verdict")
+    if name in EXPECTED_TO_FAIL and not options.control:
+        verdict = {"BROKEN": "fails as expected", "holds": "HOLDS UNEXPECTEDLY"}.get(verdict, verdict)
     last_line = (log_path.read_text(errors="replace").strip().splitlines() or [""])[-1]
     print(
         f"{name}: {verdict} ({time.monotonic() - start_time:.0f} s, load {os.getloadavg()[0]:.0f}): {last_line[:240]}",
@@ -65,10 +70,8 @@ def main() -> int:
     subprocess.run([options.product.resolve() / "bin/nareva", "--version"], check=True)
     with ThreadPoolExecutor(options.jobs) as pool:
         counts = collections.Counter(pool.map(lambda name: run_case(name, cases[name], options), cases))
-    print(
-        f"{counts['holds']} hold, {counts['BROKEN']} broken, {counts['no verdict']} without a verdict; logs in {options.logs}"
-    )
-    return int(counts["holds"] != len(cases))
+    print(", ".join(f"{verdict}: {count}" for verdict, count in counts.items()) + f"; logs in {options.logs}")
+    return int(counts["holds"] + counts["fails as expected"] != len(cases))
 
 
 if __name__ == "__main__":

@@ -6,17 +6,9 @@ The control omits the republish.
 import json
 import time
 
-from federation import (
-    Federation,
-    build_toml,
-    describe_result,
-    log_message,
-    require_condition,
-    run_scenario,
-    wait_until,
-)
-
-from plan import state_plan
+from federation import Federation, build_toml, describe_result
+from harness.plan import state_plan
+from harness.scenario import log_message, require_condition, run_scenario, wait_until
 
 REGIONAL_VERSION_LIMIT = 64
 
@@ -53,26 +45,26 @@ def run_test(arguments, work_directory):
         work_directory,
         build_toml(national_replicas=1, dimension=1024, period="0s"),
     )
-    for site_id in federation.list_ids("*-site-*"):
+    for site_id in federation.list_nodes("*-site-*"):
         with open(federation.get_node_directory(site_id) / "policy.toml", "a") as policy:
             policy.write('\ntraining_duration = "200ms"\n')
     node_directory = federation.get_node_directory("national-0")
-    federation.start_nodes()
+    federation.start_all_nodes()
     federation.require_version(2)
     log_message(federation.run_checked("backup", node_directory, work_directory / "backup"))
     roster_path = publish_roster(federation, federation.directory / "roster", 2)
     if not arguments.control:
         log_message(federation.run_checked("model", "republish", federation.directory, "1"))
     publish_roster(federation, roster_path, 3)
-    federation.require_version(federation.get_latest_version() + REGIONAL_VERSION_LIMIT + 4, 600)
+    federation.require_version(federation.get_latest_number() + REGIONAL_VERSION_LIMIT + 4, 600)
     version = federation.pause_training()
     time.sleep(5)
     require_condition(federation.run_audit("before.json").returncode == 0, "the audit failed before the restore")
 
-    federation.stop_nodes("national-0")
+    federation.stop_processes("national-0")
     federation.delete_data("national-0")
     federation.run_checked("restore", node_directory, work_directory / "backup")
-    federation.start_nodes("national-0")
+    federation.start_processes("national-0")
     federation.require_version(version)
     log_message(f"lost_versions: {json.loads(federation.fetch_path('latest')[1]).get('lost_versions')}")
     result = federation.run_audit("after.json")

@@ -3,15 +3,8 @@
 The control audits after that roster has taken effect.
 """
 
-from federation import (
-    Federation,
-    build_toml,
-    describe_result,
-    log_message,
-    require_condition,
-    run_scenario,
-    wait_until,
-)
+from federation import Federation, build_toml, describe_result
+from harness.scenario import log_message, require_condition, run_scenario, wait_until
 
 
 def run_test(arguments, work_directory):
@@ -20,12 +13,12 @@ def run_test(arguments, work_directory):
         work_directory,
         build_toml(national_replicas=1, deadline="400s", schedule="start_paused = true"),
     )
-    for site_id in federation.list_ids("*-site-*"):
+    for site_id in federation.list_nodes("*-site-*"):
         with open(federation.get_node_directory(site_id) / "policy.toml", "a") as policy:
             policy.write('\ntraining_duration = "60s"\n')
     node_directory = federation.get_node_directory("national-0")
     roster_path = work_directory / "roster-2"
-    federation.start_nodes()
+    federation.start_all_nodes()
     federation.run_checked("enrol", "renew", node_directory)
     federation.run_checked(
         "roster",
@@ -57,7 +50,7 @@ def run_test(arguments, work_directory):
         "--roster",
         roster_path,
         "--root-key",
-        federation.root_key,
+        federation.root_public_key,
         "--url",
         federation.get_url("national-0"),
         "--state",

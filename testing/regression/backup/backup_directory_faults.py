@@ -9,14 +9,8 @@ import re
 import shutil
 import subprocess
 
-from federation import (
-    Federation,
-    build_toml,
-    describe_result,
-    log_message,
-    require_condition,
-    run_scenario,
-)
+from federation import Federation, build_toml, describe_result
+from harness.scenario import log_message, require_condition, run_scenario
 
 NODE_ID = "national-0"
 REHEARSAL_NUMBERS = itertools.count()
@@ -32,7 +26,7 @@ def run_backup(federation, directory, *options, node_id=NODE_ID, prefix=()):
 
 def add_snapshots(federation, directory, snapshot_count):
     for _ in range(snapshot_count):
-        federation.require_version(federation.get_latest_version() + 1)
+        federation.require_version(federation.get_latest_number() + 1)
         require_condition(run_backup(federation, directory).returncode == 0, "a backup without a fault failed")
     return sorted(os.listdir(directory / "snapshots"))
 
@@ -124,7 +118,7 @@ def check_full_disk(federation, directory, has_trigger):
         if has_trigger:
             used_size = shutil.disk_usage(directory).used
             subprocess.run(["mount", "-o", f"remount,size={used_size + 8192}", directory], check=True)
-        federation.require_version(federation.get_latest_version() + 1)
+        federation.require_version(federation.get_latest_number() + 1)
         exit_statuses = [run_backup(federation, directory, "--keep", "1").returncode for _ in range(2)]
         snapshot_count = len(os.listdir(directory / "snapshots"))
         return exit_statuses[-1] == 0, f"--keep 1 exits with {exit_statuses}, and {snapshot_count} snapshots remain"
@@ -143,7 +137,7 @@ CASES = {
 
 def run_test(arguments, work_directory):
     federation = Federation(arguments.product, work_directory, build_toml(national_replicas=1, period="5s"))
-    federation.start_nodes()
+    federation.start_all_nodes()
     federation.require_version(1)
     results = {
         name: CASES[name](federation, work_directory / name, not arguments.control) for name in arguments.case or CASES

@@ -6,15 +6,8 @@ With --higher-term, the backup has a higher Raft term than the recovered group.
 
 import time
 
-from federation import (
-    Federation,
-    build_toml,
-    describe_result,
-    log_message,
-    require_condition,
-    run_scenario,
-    wait_until,
-)
+from federation import Federation, build_toml, describe_result
+from harness.scenario import log_message, require_condition, run_scenario, wait_until
 
 
 def get_national_group(federation):
@@ -35,21 +28,21 @@ def create_backups(federation):
 def run_test(arguments, work_directory):
     federation = Federation(arguments.product, work_directory, build_toml())
     national_ids = federation.national_ids
-    federation.start_nodes()
+    federation.start_all_nodes()
     federation.require_version(2)
     version = federation.pause_training()
     for _ in range(3 if arguments.higher_term else 0):
         leader_id = get_national_group(federation)["leader"]
-        federation.stop_nodes(leader_id)
-        federation.start_nodes(leader_id)
+        federation.stop_processes(leader_id)
+        federation.start_processes(leader_id)
         federation.require_version(version, node_id=leader_id)
     if not arguments.control:
         create_backups(federation)
 
     log_message("recovering the whole national group from empty disks")
-    federation.stop_nodes(*national_ids)
+    federation.stop_processes(*national_ids)
     federation.delete_data(*national_ids)
-    federation.start_nodes(*national_ids)
+    federation.start_processes(*national_ids)
     federation.require_version(version)
     if arguments.control:
         create_backups(federation)
@@ -59,11 +52,11 @@ def run_test(arguments, work_directory):
     leader_id = get_national_group(federation)["leader"]
     restored_id = next(node_id for node_id in reversed(national_ids) if node_id != leader_id)
     require_condition(
-        federation.get_latest_version(restored_id) == served_version,
+        federation.get_latest_number(restored_id) == served_version,
         f"{restored_id} does not serve version {served_version} before its restore",
     )
 
-    federation.stop_nodes(restored_id)
+    federation.stop_processes(restored_id)
     federation.delete_data(restored_id)
     log_message(
         describe_result(
@@ -74,13 +67,13 @@ def run_test(arguments, work_directory):
             )
         )
     )
-    federation.start_nodes(restored_id)
+    federation.start_processes(restored_id)
     wait_until(
-        lambda: federation.processes[restored_id].poll() is not None or federation.get_latest_version(restored_id) >= 0,
+        lambda: federation.processes[restored_id].poll() is not None or federation.get_latest_number(restored_id) >= 0,
         90,
     )
     time.sleep(10)
-    latest_by_id = {node_id: federation.get_latest_version(node_id) for node_id in national_ids}
+    latest_by_id = {node_id: federation.get_latest_number(node_id) for node_id in national_ids}
     exited_ids = [node_id for node_id in national_ids if federation.processes[node_id].poll() is not None]
     status = federation.get_status()
     log_message(

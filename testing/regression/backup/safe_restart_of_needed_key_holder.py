@@ -7,14 +7,8 @@ import os
 import signal
 import time
 
-from federation import (
-    Federation,
-    build_toml,
-    log_message,
-    require_condition,
-    run_scenario,
-    wait_until,
-)
+from federation import Federation, build_toml
+from harness.scenario import log_message, require_condition, run_scenario, wait_until
 
 
 def find_round_result(federation, round_number):
@@ -28,21 +22,21 @@ def run_test(arguments, work_directory):
         work_directory,
         build_toml(national_replicas=1, period="0s", deadline="300s"),
     )
-    for site_id in federation.list_ids("*-site-*"):
+    for site_id in federation.list_nodes("*-site-*"):
         with open(federation.get_node_directory(site_id) / "policy.toml", "a") as policy:
             policy.write('\ntraining_duration = "30s"\n')
-    federation.start_nodes()
+    federation.start_all_nodes()
     require_condition(
         wait_until(lambda: "round 1: opened" in federation.read_log("national-0"), 180),
         "round 1 did not open",
     )
     federation.pause_training()
     round_number = federation.get_status()["groups"][0]["round"] + 1
-    federation.stop_nodes("keyholder-6")
+    federation.stop_processes("keyholder-6")
     slow_pid = federation.processes["keyholder-5"].pid
     if not arguments.control:
         os.kill(slow_pid, signal.SIGSTOP)
-    resume = federation.start_command("resume", federation.directory)
+    resume = federation.start_command("resume", "resume", federation.directory)
     has_spec = wait_until(lambda: f"round {round_number}: spec has" in federation.read_log("national-0"), 60, 0.02)
     os.kill(slow_pid, signal.SIGCONT)
     require_condition(has_spec and resume.wait(60) == 0, f"round {round_number} has no spec")
@@ -52,8 +46,8 @@ def run_test(arguments, work_directory):
     log_message([(each["id"], each["state"], each["round"], each["safe_to_restart"]) for each in holders])
     if not holders[0]["safe_to_restart"]:
         return True, "status does not mark keyholder-0 as safe"
-    federation.stop_nodes("keyholder-0")
-    federation.start_nodes("keyholder-0")
+    federation.stop_processes("keyholder-0")
+    federation.start_processes("keyholder-0")
     require_condition(
         wait_until(lambda: find_round_result(federation, round_number), 120, 2),
         f"round {round_number} did not end",

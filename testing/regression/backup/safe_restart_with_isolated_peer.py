@@ -7,7 +7,8 @@ import re
 import subprocess
 import time
 
-from federation import Federation, build_toml, log_message, require_condition, run_scenario
+from federation import Federation, build_toml
+from harness.scenario import log_message, require_condition, run_scenario
 
 
 def get_link_address(source_index, target_index):
@@ -16,7 +17,7 @@ def get_link_address(source_index, target_index):
 
 def configure_raft_links(federation):
     """Gives each directed Raft link its own loopback address, through raft_listen and dial.raft."""
-    ports = [federation.get_http_port(node_id) - 1 for node_id in federation.national_ids]
+    ports = [federation.get_port(node_id) - 1 for node_id in federation.national_ids]
     for index, node_id in enumerate(federation.national_ids):
         path = federation.get_node_directory(node_id) / "node.toml"
         lines = [f'raft_listen = "0.0.0.0:{ports[index]}"']
@@ -40,7 +41,7 @@ def isolate_replica(index):
 def run_test(arguments, work_directory):
     federation = Federation(arguments.product, work_directory, build_toml())
     configure_raft_links(federation)
-    federation.start_nodes()
+    federation.start_all_nodes()
     federation.require_version(2)
     leader_id = federation.get_status()["groups"][0]["leader"]
     isolated_id, restarted_id = [node_id for node_id in federation.national_ids if node_id != leader_id]
@@ -54,10 +55,10 @@ def run_test(arguments, work_directory):
     if not replicas[restarted_id]["safe_to_restart"]:
         require_condition(not arguments.control, f"{restarted_id} is not safe to restart in a healthy group")
         return True, f"status does not mark {restarted_id} as safe"
-    version = federation.get_latest_version(leader_id)
+    version = federation.get_latest_number(leader_id)
     require_condition(version > 2, "the group made no progress before the restart")
-    federation.stop_nodes(restarted_id)
-    federation.start_nodes(restarted_id)
+    federation.stop_processes(restarted_id)
+    federation.start_processes(restarted_id)
     has_progress = federation.wait_for_version(version + 3, 90, leader_id)
     http_status = federation.fetch_path("latest", leader_id)[0]
     if has_progress:

@@ -44,7 +44,7 @@ def limit_outgoing_raft_links(federation, replica_id, replica_ids):
     path = federation.get_node_directory(replica_id) / "node.toml"
     config = path.read_text()
     dial_lines = [
-        f'dial.raft.{peer_id} = "127.0.0.1:{start_slow_proxy(federation.get_http_port(peer_id) - 1)}"\n'
+        f'dial.raft.{peer_id} = "127.0.0.1:{start_slow_proxy(federation.get_port(peer_id) - 1)}"\n'
         for peer_id in replica_ids
         if peer_id != replica_id
     ]

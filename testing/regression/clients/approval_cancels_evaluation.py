@@ -1,6 +1,17 @@
 """The budget's last round must evaluate the final model, also after `model approve`."""
 
-from harness import *
+import random
+
+from harness.commands import (
+    IS_CONTROL,
+    get_latest_version,
+    run_check,
+    run_federation,
+    run_nareva,
+    write_csv,
+    write_federation,
+)
+from harness.scenario import require_within
 
 ROUND_COUNT = 4
 
@@ -41,14 +52,14 @@ held_out_fraction = 0.3""",
     )
     run_nareva("init", "federation.toml", "federation")
     with run_federation("federation") as url:
-        wait_until(lambda: get_latest_version(url) >= ROUND_COUNT - 2, 600, "no version to approve")
+        require_within(lambda: get_latest_version(url) >= ROUND_COUNT - 2, 600, "no version to approve")
         last_version = ROUND_COUNT
         if not IS_CONTROL:
             output = run_nareva("model", "approve", "federation", ROUND_COUNT - 2, "--timeout", 60).stdout
             if f"Saved version {ROUND_COUNT - 1} " not in output:
                 raise RuntimeError(f"the approval did not precede round {ROUND_COUNT - 1}: {output}")
             last_version += 1
-        wait_until(lambda: get_latest_version(url) >= last_version, 400, "no last version")
+        require_within(lambda: get_latest_version(url) >= last_version, 400, "no last version")
         report = run_nareva("model", "report", "federation", "--timeout", 60, check=False)
     if report.returncode not in (0, 2):
         raise RuntimeError(report.stderr)

@@ -1,6 +1,6 @@
 """Boolean words must be equal as labels, whichever of them positive_values and negative_values use."""
 
-from harness import *
+from harness.commands import IS_CONTROL, run_check, run_nareva, write_csv, write_model
 
 
 def check_boolean_labels():

@@ -3,7 +3,9 @@
 Encodings 2 and 3 were trained with NA as a code. They must keep their scores, warn of it, and agree with ONNX.
 """
 
-from harness import *
+import re
+
+from harness.commands import IS_CONTROL, parse_csv, run_check, run_nareva, write_csv, write_federation, write_model
 
 RECORDS = {
     "label": "readmitted",

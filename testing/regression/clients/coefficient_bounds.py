@@ -1,6 +1,10 @@
 """The coefficient table, applied as docs/reference/model.md says, must reproduce `model predict`."""
 
-from harness import *
+import math
+import re
+from pathlib import Path
+
+from harness.commands import IS_CONTROL, compute_probability, parse_csv, run_check, run_nareva, write_csv, write_model
 
 
 def compute_table_probability(table, value):

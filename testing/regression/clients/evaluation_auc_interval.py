@@ -1,6 +1,19 @@
 """The 95% interval of the private evaluation's AUC must cover the AUC of the same weights."""
 
-from harness import *
+import json
+import random
+
+from harness.commands import (
+    IS_CONTROL,
+    compute_probability,
+    get_latest_version,
+    run_check,
+    run_federation,
+    run_nareva,
+    write_csv,
+    write_federation,
+)
+from harness.scenario import require_within
 
 
 def check_auc_interval():
@@ -38,7 +51,7 @@ held_out_fraction = 0.5""",
     )
     run_nareva("init", "federation.toml", "federation")
     with run_federation("federation") as url:
-        wait_until(lambda: get_latest_version(url) >= round_count, 900, "no last version")
+        require_within(lambda: get_latest_version(url) >= round_count, 900, "no last version")
         report = json.loads(run_nareva("model", "report", "federation", "--json", "--timeout", 60).stdout)
         exact = json.loads(
             run_nareva("model", "evaluate", "federation", "pooled.csv", "--json", "--timeout", 60).stdout

@@ -1,6 +1,19 @@
 """The private evaluation must match subgroup values under the column's declared code system."""
 
-from harness import *
+import json
+import random
+
+from harness.commands import (
+    IS_CONTROL,
+    get_latest_version,
+    run_check,
+    run_federation,
+    run_nareva,
+    write_csv,
+    write_federation,
+    write_model,
+)
+from harness.scenario import require_within
 
 RECORDS = {
     "label": "readmitted",
@@ -44,7 +57,7 @@ subgroups = {{ sex = ["F", "M", "{third_sex}"], diagnosis = ["E11.9"] }}""",
     )
     run_nareva("init", "federation.toml", "federation")
     with run_federation("federation") as url:
-        wait_until(lambda: get_latest_version(url) >= 1, 600, "no version 1")
+        require_within(lambda: get_latest_version(url) >= 1, 600, "no version 1")
         groups = json.loads(run_nareva("model", "report", "federation", "--json", "--timeout", 120).stdout)["groups"]
     errors = []
     for group in groups[1:]:

@@ -1,6 +1,8 @@
 """With labels + and -, a row without a label must be skipped, not counted as negative."""
 
-from harness import *
+import json
+
+from harness.commands import IS_CONTROL, run_check, run_nareva, write_csv, write_model
 
 
 def check_missing_labels():

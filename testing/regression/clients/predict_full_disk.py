@@ -1,6 +1,10 @@
 """`model predict > risks.csv` must not exit 0 if the disk fills and risks.csv is truncated."""
 
-from harness import *
+import os
+import subprocess
+from pathlib import Path
+
+from harness.commands import IS_CONTROL, run_check, run_nareva, write_csv, write_model
 
 ROW_COUNT = 20000
 

@@ -1,6 +1,6 @@
 """A patient's row must be scored although an unused first column starts with a word such as Total or Median."""
 
-from harness import *
+from harness.commands import IS_CONTROL, parse_csv, run_check, run_nareva, write_csv, write_model
 
 PROCEDURES = [
     "Appendectomy",

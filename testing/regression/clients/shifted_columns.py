@@ -1,6 +1,6 @@
 """A row with more fields than the header must get its own score or none, never that of shifted columns."""
 
-from harness import *
+from harness.commands import IS_CONTROL, parse_csv, run_check, run_nareva, write_csv, write_model
 
 HEADER = ["mrn", "age", "creatinine", "readmitted"]
 

@@ -1,6 +1,18 @@
 """`simulate` must rehearse the model that `up` trains from the same file, also with site weights."""
 
-from harness import *
+import json
+import random
+
+from harness.commands import (
+    IS_CONTROL,
+    get_latest_version,
+    run_check,
+    run_federation,
+    run_nareva,
+    write_csv,
+    write_federation,
+)
+from harness.scenario import require_within
 
 
 def write_records(path, generator, is_reversed):
@@ -37,7 +49,7 @@ categorical = ["ward"]""",
     simulated = json.loads(run_nareva("simulate", "federation.toml", "--held-out", "held-out.csv", "--json").stdout)[-1]
     run_nareva("init", "federation.toml", "federation")
     with run_federation("federation") as url:
-        wait_until(lambda: get_latest_version(url) >= 2, 600, "no version 2")
+        require_within(lambda: get_latest_version(url) >= 2, 600, "no version 2")
         trained = json.loads(
             run_nareva("model", "evaluate", "federation", "held-out.csv", "--json", "--timeout", 60).stdout
         )

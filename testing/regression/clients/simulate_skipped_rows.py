@@ -1,6 +1,9 @@
 """`simulate` must list skipped rows, or reject the file, if it drops every positive record of the sites."""
 
-from harness import *
+import json
+import random
+
+from harness.commands import IS_CONTROL, run_check, run_nareva, write_csv, write_federation
 
 
 def write_records(path, generator, positive_label):

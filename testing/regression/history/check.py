@@ -7,19 +7,18 @@ A rule's name starts with its promise's id, or with "limit" for a documented exc
 import bisect
 import collections
 import datetime
+import functools
 import hashlib
 import itertools
 import json
 import math
+import operator
 import re
 import sys
 
-sys.dont_write_bytecode = True
-import functools
-import operator
+from signatures import parse_message, verify_signed_record
 
 from cluster import DELTA, EPSILON, FLOOR_FRACTION, ROUND_WINDOW, SLOT_COUNT
-from signatures import parse_message, verify_signed_record
 
 # The largest rho for (EPSILON, DELTA), in units of 1e-12, by the conversion in docs/design/privacy.md.
 CAP = 1e12 * max(

@@ -5,7 +5,6 @@ Each process has its own group id, by which nft rules identify the connections t
 
 import collections
 import functools
-import http.client
 import json
 import operator
 import os
@@ -20,7 +19,8 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from plan import state_plan
+from harness.plan import state_plan
+from harness.scenario import send_request
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 SLOT_COUNT, ROUND_WINDOW, SITES_PER_REGION = 32, 128, 10
@@ -33,27 +33,6 @@ PARTITION_RULES = {
     "lossy": "numgen random mod 100 < 25 drop",
     "slow": "limit rate over 60 kbytes/second burst 70 kbytes drop",
 }
-
-
-def enter_network_namespace():
-    """Executes this script again in a new network namespace, unless it has done so already."""
-    if os.environ.get("NAREVA_TEST_NAMESPACE_PID") != str(os.getpid()):
-        os.environ["NAREVA_TEST_NAMESPACE_PID"] = str(os.getpid())
-        os.execvp("unshare", ["unshare", "-n", sys.executable, *sys.argv])
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-
-
-def send_request(port, path, timeout=8, method="GET", headers=None):
-    """Returns (status, body, headers). The status is 0 if no complete response arrived."""
-    connection = http.client.HTTPConnection("127.0.0.1", port, timeout=timeout)
-    try:
-        connection.request(method, path, headers=headers or {})
-        response = connection.getresponse()
-        return response.status, response.read(), response.headers
-    except (OSError, http.client.HTTPException) as error:
-        return 0, repr(error).encode(), {}
-    finally:
-        connection.close()
 
 
 def wait_until(condition, timeout, interval=0.1):

@@ -2,12 +2,11 @@
 """One flipped bit in cache/responses/ is served as the description of the latest version."""
 
 import json
-import sys
 import time
 
-sys.dont_write_bytecode = True
-from cluster import send_request
 from reproduction import get_latest_version, require_condition, run_reproduction
+
+from harness.scenario import send_request
 
 
 def test_reads(cluster, is_control):

@@ -7,11 +7,11 @@ import signal
 import time
 from contextlib import contextmanager, suppress
 
-from cluster import create_model, wait_until
 from observe import compute_hash
 from signatures import parse_message
 
-from plan import state_plan
+from cluster import create_model, wait_until
+from harness.plan import state_plan
 
 KEY_SUM_SIZE = 8272
 

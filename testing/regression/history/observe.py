@@ -17,8 +17,10 @@ import time
 import traceback
 from contextlib import closing, suppress
 
-from cluster import ROUND_WINDOW, SLOT_COUNT, send_request
 from signatures import parse_message
+
+from cluster import ROUND_WINDOW, SLOT_COUNT
+from harness.scenario import send_request
 
 RECORD_FILE_FIELDS = {
     "weights": 6,

@@ -5,8 +5,10 @@ import signal
 import time
 
 import faults
-from cluster import send_request, wait_until
 from scenarios import delete_backups, join_threads, register_scenario, start_faults, start_thread, wait_for_progress
+
+from cluster import wait_until
+from harness.scenario import send_request
 
 KEY_HOLDER_METRICS_PORT = 9990
 TRANSIENT_FAULT_WEIGHTS = {faults.pause_nodes: 1, faults.partition_nodes: 2, faults.kill_site_at_release: 1}

@@ -4,9 +4,10 @@ import shutil
 import time
 
 import faults
-from cluster import wait_until
 from quorum_scenarios import copy_disks, roll_back_disks, run_steps, wait_for_round_step
 from scenarios import delete_backups, join_threads, register_scenario, start_faults, wait_for_progress
+
+from cluster import wait_until
 
 
 def install_roster(cluster, node, roster_file):

@@ -15,15 +15,16 @@ import tempfile
 import traceback
 from pathlib import Path
 
-sys.dont_write_bytecode = True
 import faults
 import grant_scenarios  # noqa: F401  (registers its scenario)
 import quorum_scenarios  # noqa: F401  (registers its scenarios)
 import roster_scenarios  # noqa: F401  (registers its scenarios)
 import scenarios
 import standby_scenarios  # noqa: F401  (registers its scenarios)
-from cluster import Cluster, enter_network_namespace
 from observe import Observer
+
+from cluster import Cluster
+from harness.scenario import enter_namespaces
 
 
 def record_final_state(cluster, observer):
@@ -89,7 +90,7 @@ def main():
     for name in setting_names:
         parser.add_argument("--" + name.replace("_", "-"), type=int)
     options = parser.parse_args()
-    enter_network_namespace()
+    enter_namespaces()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     work = (options.work or Path(tempfile.mkdtemp(prefix="nareva-history-"))).resolve()
     print(f"pid {os.getpid()}, files in {work}", flush=True)

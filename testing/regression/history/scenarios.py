@@ -11,6 +11,7 @@ import traceback
 from contextlib import ExitStack
 
 import faults
+
 from cluster import wait_until
 
 SCENARIOS = {}

@@ -2,12 +2,11 @@
 """A regional follower answers 404 for a saved version's files while a former national leader is cut off from its peers."""
 
 import json
-import sys
 import time
 
-sys.dont_write_bytecode = True
-from cluster import send_request
 from reproduction import get_latest_version, require_condition, run_reproduction
+
+from harness.scenario import send_request
 
 
 def test_reads(cluster, is_control):

@@ -17,22 +17,13 @@ import struct
 import subprocess
 import sys
 import sysconfig
-import tempfile
 import time
-import traceback
 from datetime import datetime
 from pathlib import Path
 from typing import NamedTuple
 
-sys.dont_write_bytecode = True
-from federation import (
-    Federation,
-    HarnessError,
-    ThrottlingProxy,
-    build_config,
-    poll_until,
-    wait_until,
-)
+from federation import Federation, ThrottlingProxy, build_config
+from harness.scenario import START_TIME, HarnessError, log_message, require_within, run_scenario, wait_until
 
 TIMEOUT_S = 900
 NATIONAL_IDS = ["national-0", "national-1", "national-2"]
@@ -50,21 +41,19 @@ def describe_result(command: str, result: subprocess.CompletedProcess[str]) -> s
 
 def compare_served_version(federation, served, absent_id):
     """Compares the restored national group with `served`. Starts `absent_id` afterwards if it is stopped."""
-    first = federation.wait_for_version(0)
-    federation.log_event(f"first latest after the restore: {describe_version(first)}")
-    federation.poll_for_version(served["version"], 60)
+    first = federation.require_version(0)
+    log_message(f"first latest after the restore: {describe_version(first)}")
+    federation.wait_for_version(served["version"], 60)
     current = federation.fetch_version(served["version"])
     if absent_id not in federation.processes:
         federation.start_processes(absent_id)
         time.sleep(30)
         regional = federation.fetch_version(served["version"], absent_id)
-        federation.log_event(f"30 s after its start, {absent_id} serves {regional and describe_version(regional)}")
-        latest = federation.wait_for_version(0)
-        federation.log_event(
-            f"latest {latest['version']} lists {sorted({c['region'] for c in latest['contributions']})}"
-        )
-        federation.log_event(federation.describe_status())
-        federation.log_event(federation.run_audit())
+        log_message(f"30 s after its start, {absent_id} serves {regional and describe_version(regional)}")
+        latest = federation.require_version(0)
+        log_message(f"latest {latest['version']} lists {sorted({c['region'] for c in latest['contributions']})}")
+        log_message(federation.describe_status())
+        log_message(federation.describe_audit())
     is_reused = bool(current) and current["hash"] != served["hash"]
     return first["version"] < served["version"] or is_reused, (
         f"served {describe_version(served)}; then latest was {describe_version(first)}; "
@@ -76,19 +65,19 @@ def check_number_reuse(federation, options):
     """Item 2. The national group and region a are restored, b is down, and c lags. Control: b is up."""
     federation.create_nodes(build_config({r: (1, 8) for r in "abc"}, 3, privacy=LOW_FLOOR, schedule='period = "20s"'))
     federation.start_federation()
-    federation.wait_for_version(1)
+    federation.require_version(1)
     time.sleep(1)
     federation.kill_processes("c-replica-0")
     federation.back_up_nodes("national-0", "a-replica-0")
-    served = federation.wait_for_version(federation.wait_for_version(1)["version"] + 1)
+    served = federation.require_version(federation.require_version(1)["version"] + 1)
     time.sleep(options.delay or 0)
     federation.kill_processes(*NATIONAL_IDS, "a-replica-0", "b-replica-0")
-    federation.wipe_nodes(*NATIONAL_IDS, "a-replica-0")
+    federation.delete_data(*NATIONAL_IDS, "a-replica-0")
     federation.restore_nodes("national-0", "a-replica-0")
     federation.start_processes(*NATIONAL_IDS, "a-replica-0", "c-replica-0", *["b-replica-0"] * options.control)
-    federation.log_event("restored national-0 and a-replica-0")
-    if not options.control and not federation.poll_for_version(0, 90):
-        federation.log_event("latest is unavailable without region b")
+    log_message("restored national-0 and a-replica-0")
+    if not options.control and not federation.wait_for_version(0, 90):
+        log_message("latest is unavailable without region b")
         federation.start_processes("b-replica-0")
     return compare_served_version(federation, served, "b-replica-0")
 
@@ -97,21 +86,21 @@ def check_number_reuse_waive(federation, options):
     """Item 2. The national group is restored, and the only witness is waived. Control: it is started instead."""
     federation.create_nodes(build_config({r: (1, 8) for r in "ab"}, 3, privacy=LOW_FLOOR, schedule='period = "20s"'))
     federation.start_federation()
-    federation.wait_for_version(1)
+    federation.require_version(1)
     time.sleep(1)
     federation.kill_processes("b-replica-0")
     federation.back_up_nodes("national-0")
-    served = federation.wait_for_version(federation.wait_for_version(1)["version"] + 1)
+    served = federation.require_version(federation.require_version(1)["version"] + 1)
     time.sleep(options.delay or 0)
     federation.kill_processes(*NATIONAL_IDS, "a-replica-0")
-    federation.wipe_nodes(*NATIONAL_IDS)
+    federation.delete_data(*NATIONAL_IDS)
     federation.restore_nodes("national-0")
     federation.start_processes(*NATIONAL_IDS, "b-replica-0")
-    wait_until(lambda: federation.get_status()["recovery_progress"], 90, "a recovery in progress", 2)
+    require_within(lambda: federation.get_status()["recovery_progress"], 90, "a recovery in progress", 2)
     time.sleep(5)
     if not options.control:
-        result = federation.run_command("waive", federation.directory, "a", check=False)
-        federation.log_event(f"waive exits with {result.returncode}: {result.stdout.strip()}")
+        result = federation.run_command("waive", federation.directory, "a")
+        log_message(f"waive exits with {result.returncode}: {result.stdout.strip()}")
     if options.control or result.returncode:
         federation.start_processes("a-replica-0")
     return compare_served_version(federation, served, "a-replica-0")
@@ -134,16 +123,16 @@ def start_large_federation(federation, period):
 def check_lost_files(federation, options):
     """Item 1. The national disk is lost --delay seconds after a version is served. Control: 12 s after."""
     start_large_federation(federation, "30s")
-    federation.wait_for_version(1)
+    federation.require_version(1)
     federation.back_up_nodes("national-0")
-    served = federation.wait_for_version(federation.wait_for_version(1)["version"] + 1)
+    served = federation.require_version(federation.require_version(1)["version"] + 1)
     delay_s = 12 if options.control else options.delay or 0.5
     time.sleep(delay_s)
     federation.kill_processes("national-0")
-    federation.wipe_nodes("national-0")
+    federation.delete_data("national-0")
     federation.restore_nodes("national-0")
     federation.start_processes("national-0")
-    latest = federation.wait_for_version(served["version"])
+    latest = federation.require_version(served["version"])
     status, _ = federation.fetch_path(f"{served['version']}/weights")
     return status != 200, (
         f"disk lost {delay_s} s after version {served['version']} was served: its weights answer "
@@ -154,9 +143,9 @@ def check_lost_files(federation, options):
 def check_lost_old_files(federation, options):
     """Item 1. Logs each version's copy delay, then restores a backup that is 19 versions old. Control: 4 old."""
     start_large_federation(federation, options.period or "14s")
-    federation.wait_for_version(1)
+    federation.require_version(1)
     federation.back_up_nodes("national-0")
-    first_number = federation.wait_for_version(1)["version"] + 1
+    first_number = federation.require_version(1)["version"] + 1
     last_number = first_number + (3 if options.control else 18)
     national_payloads = federation.get_data_directory("national-0") / "payloads"
     regional_payloads = federation.get_data_directory("a-replica-0") / "payloads"
@@ -177,21 +166,19 @@ def check_lost_old_files(federation, options):
         stored_hashes = {path.name[:64] for path in regional_payloads.iterdir()}
         for key, (served_time, hashes) in list(pending_copies.items()):
             if hashes <= stored_hashes:
-                federation.log_event(
-                    f"version {key[0]}: {key[1]} at the region after {time.monotonic() - served_time:.1f} s"
-                )
+                log_message(f"version {key[0]}: {key[1]} at the region after {time.monotonic() - served_time:.1f} s")
                 del pending_copies[key]
         return max(seen_numbers) >= last_number
 
-    wait_until(record_copy_delays, 500, f"version {last_number}")
-    federation.run_command("pause", federation.directory)
-    poll_until(lambda: record_copy_delays() and False, 25)
-    federation.log_event(f"never copied: {sorted(pending_copies)}")
+    require_within(record_copy_delays, 500, f"version {last_number}")
+    federation.run_checked("pause", federation.directory)
+    wait_until(lambda: record_copy_delays() and False, 25)
+    log_message(f"never copied: {sorted(pending_copies)}")
     federation.kill_processes("national-0")
-    federation.wipe_nodes("national-0")
+    federation.delete_data("national-0")
     federation.restore_nodes("national-0")
     federation.start_processes("national-0")
-    latest = federation.wait_for_version(max(seen_numbers))
+    latest = federation.require_version(max(seen_numbers))
     statuses = {number: federation.fetch_path(f"{number}/weights")[0] for number in sorted(seen_numbers)}
     lost = {number: status for number, status in statuses.items() if status != 200}
     return bool(lost), (
@@ -210,11 +197,11 @@ def run_spend_scenario(federation, is_mid_round, keeps_mark, restarts_key_holder
             schedule=f'period = "{10 if is_mid_round else 22}s"',
         )
     )
-    federation.set_policy(federation.list_nodes("a-site-[1-8]"), epsilon=30.0, planned_rounds=20)
+    federation.update_policy(*federation.list_nodes("a-site-[1-8]"), epsilon=30.0, planned_rounds=20)
     if is_mid_round:
-        federation.set_policy(federation.list_nodes("a-site-*"), training_duration="10s")
+        federation.update_policy(*federation.list_nodes("a-site-*"), training_duration="10s")
     federation.start_federation(restored_site=[site_id])
-    federation.wait_for_version(1)
+    federation.require_version(1)
     if is_mid_round:
         federation.wait_for_log("a-replica-0", "round 2: spec")
     node_ids = ["national-0", "a-replica-0", site_id]
@@ -223,7 +210,7 @@ def run_spend_scenario(federation, is_mid_round, keeps_mark, restarts_key_holder
         not is_mid_round and "round 2" in federation.read_log("national-0")
     ):
         raise HarnessError("the backups finished too late")
-    federation.wait_for_version(2)
+    federation.require_version(2)
     federation.kill_processes("national-0", "a-replica-0", "restored_site")
     releases = federation.read_ledger(site_id)["releases"]
     mark_path = federation.get_data_directory(site_id) / "spend.hwm"
@@ -263,20 +250,20 @@ def check_cap_forgotten_round(federation, options):
 def run_override_scenario(federation, options, version_count):
     federation.create_nodes(build_config({"a": (1, 8)}, 3, schedule="period = 0"))
     federation.start_federation()
-    federation.wait_for_version(2)
+    federation.require_version(2)
     federation.back_up_nodes("national-1")
     federation.kill_processes("national-2")
-    federation.wait_for_version(federation.wait_for_version(2)["version"] + version_count, 300)
-    federation.run_command("pause", federation.directory)
+    federation.require_version(federation.require_version(2)["version"] + version_count, 300)
+    federation.run_checked("pause", federation.directory)
     time.sleep(6)
-    served = federation.wait_for_version(0)
+    served = federation.require_version(0)
     federation.kill_processes("national-0", "national-1")
     if not options.control:
-        federation.wipe_nodes("national-1")
+        federation.delete_data("national-1")
         federation.restore_nodes("national-1")
     federation.start_processes("national-1", "national-2")
     # With the old disk, the two may wait for national-0. They must not answer wrongly.
-    latest = federation.poll_for_version(0, 60, "national-1")
+    latest = federation.wait_for_version(0, 60, "national-1")
 
     def list_lost_numbers():
         return [
@@ -286,19 +273,19 @@ def run_override_scenario(federation, options, version_count):
         ]
 
     lost_numbers = list_lost_numbers() if latest else []
-    federation.log_event(f"latest is {latest and describe_version(latest)}; weights answer 404 for {lost_numbers}")
-    federation.log_event(federation.describe_status())
+    log_message(f"latest is {latest and describe_version(latest)}; weights answer 404 for {lost_numbers}")
+    log_message(federation.describe_status())
     federation.start_processes("national-0")
-    federation.poll_for_version(0, 60)
-    federation.run_command("resume", federation.directory, check=False)
-    final = federation.poll_for_version(served["version"] + 15, 60, "national-1")
+    federation.wait_for_version(0, 60)
+    federation.run_command("resume", federation.directory)
+    final = federation.wait_for_version(served["version"] + 15, 60, "national-1")
     for node_id in NATIONAL_IDS:
         version = federation.fetch_version(node_id=node_id)
-        federation.log_event(
+        log_message(
             f"after national-0 returned: {node_id} has exit status "
             f"{federation.processes[node_id].poll()}, serves {version and describe_version(version)}"
         )
-    federation.log_event(federation.describe_status())
+    log_message(federation.describe_status())
     is_wrong = bool(lost_numbers) or bool(latest and latest["version"] < served["version"])
     final_lost_numbers = list_lost_numbers() if final else []
     return is_wrong or (options.control and not latest) or not final or bool(final_lost_numbers), (
@@ -320,7 +307,7 @@ def check_override_national_recent(federation, options):
 
 def wait_for_receipts(federation, round_number, region_id, count):
     pattern = rf"({region_id}-site-\d+) - round {round_number}: release delivered"
-    wait_until(
+    require_within(
         lambda: len(re.findall(pattern, federation.read_log("sites"))) >= count,
         150,
         f"{count} receipts",
@@ -333,15 +320,15 @@ def wait_for_listed_sites(federation, round_number):
     match = federation.wait_for_log("national-0", rf"round {round_number}: (saved version (\d+)|refused).*", 200)
     if not match[2]:
         return match[0], set()
-    federation.wait_for_version(int(match[2]))
+    federation.require_version(int(match[2]))
     return match[0], {entry["site"] for entry in federation.fetch_version(match[2])["contributions"]}
 
 
 def check_override_regional(federation, options):
     """Item 4. A majority restarts with a regional backup from before 8 receipts. Control: on the current disk."""
     federation.create_nodes(build_config({"a": (3, 9)}, schedule='period = "20m"\ndeadline = "100s"\ngrace = "10s"'))
-    federation.set_policy(federation.list_nodes("a-site-*"), training_duration="15s")
-    federation.set_policy(["a-site-8"], training_duration="45s")
+    federation.update_policy(*federation.list_nodes("a-site-*"), training_duration="15s")
+    federation.update_policy("a-site-8", training_duration="45s")
     federation.start_federation()
     federation.wait_for_log("national-0", "round 1: spec")
     time.sleep(2)
@@ -368,20 +355,20 @@ def check_majority_stall(federation, options):
     """Item 4. One of 3 national replicas is down and a second restarts. Control: no restart."""
     federation.create_nodes(build_config({"a": (1, 8)}, 3))
     federation.start_federation()
-    federation.wait_for_version(1)
+    federation.require_version(1)
     federation.kill_processes("national-2")
-    number = federation.wait_for_version(federation.wait_for_version(1)["version"] + 1)["version"]
+    number = federation.require_version(federation.require_version(1)["version"] + 1)["version"]
     if not options.control:
         federation.send_signal(signal.SIGTERM, "national-1")
         federation.processes["national-1"].wait(60)
         federation.start_processes("national-1")
-    if federation.poll_for_version(number + 2, 90):
+    if federation.wait_for_version(number + 2, 90):
         return False, "2 of 3 replicas saved 2 further versions"
     status, _ = federation.fetch_path("latest")
-    federation.log_event(federation.describe_status())
+    log_message(federation.describe_status())
     start_time = time.monotonic()
     federation.start_processes("national-2")
-    federation.wait_for_version(number + 1)
+    federation.require_version(number + 1)
     return True, (
         f"no version for 90 s with 2 of 3 replicas up, and latest answers {status}; a version followed "
         f"{time.monotonic() - start_time:.0f} s after the third started"
@@ -390,14 +377,14 @@ def check_majority_stall(federation, options):
 
 def run_receipt_scenario(federation, options, schedule):
     federation.create_nodes(build_config({"a": (1, 9), "b": (1, 9), "c": (3, 9)}, schedule=schedule))
-    federation.set_policy(["c-site-8"], training_duration="15s")
+    federation.update_policy("c-site-8", training_duration="15s")
     federation.start_federation()
     receipt_ids = wait_for_receipts(federation, 1, "c", 8)
     replica_ids = federation.list_nodes("c-replica-*")
     federation.send_signal(signal.SIGSTOP, *replica_ids)
     start_time, outage_s = time.monotonic(), 15 if options.control else 45
-    if poll_until(lambda: "round 1: sealed" in federation.read_log("national-0"), outage_s):
-        federation.log_event(f"the national tier sealed {time.monotonic() - start_time:.1f} s into the outage")
+    if wait_until(lambda: "round 1: sealed" in federation.read_log("national-0"), outage_s):
+        log_message(f"the national tier sealed {time.monotonic() - start_time:.1f} s into the outage")
     time.sleep(max(0, start_time + outage_s - time.monotonic()))
     federation.send_signal(signal.SIGCONT, *replica_ids)
     result, listed_ids = wait_for_listed_sites(federation, 1)
@@ -423,10 +410,10 @@ def check_wasted_round(federation, options):
     federation.create_nodes(
         build_config({"a": (1, 12), "b": (1, 12), "c": (1, 8)}, schedule='deadline = "70s"\ngrace = "10s"')
     )
-    federation.set_policy(federation.list_nodes("[ab]-site-*"), training_duration="4s")
-    federation.set_policy(federation.list_nodes("c-site-*"), training_duration="25s")
+    federation.update_policy(*federation.list_nodes("[ab]-site-*"), training_duration="4s")
+    federation.update_policy(*federation.list_nodes("c-site-*"), training_duration="25s")
     federation.start_federation(paused_sites=federation.list_nodes("a-site-[0-2]"))
-    federation.log_event(federation.wait_for_log("a-replica-0", "round 1: spec.*")[0])
+    log_message(federation.wait_for_log("a-replica-0", "round 1: spec.*")[0])
     time.sleep(2)
     if not options.control:
         federation.send_signal(signal.SIGSTOP, "paused_sites")
@@ -441,7 +428,7 @@ def check_wasted_round(federation, options):
 
 def restore_national_replica(federation):
     federation.kill_processes("national-0")
-    federation.wipe_nodes("national-0")
+    federation.delete_data("national-0")
     federation.restore_nodes("national-0")
     federation.start_processes("national-0")
 
@@ -450,16 +437,16 @@ def check_undone_resume(federation, options):
     """Item 20. A backup taken while paused is restored after `resume`. Control: it is taken after `resume`."""
     federation.create_nodes(build_config({"a": (1, 8)}))
     federation.start_federation()
-    federation.wait_for_version(1)
-    federation.run_command("pause", federation.directory)
+    federation.require_version(1)
+    federation.run_checked("pause", federation.directory)
     federation.back_up_nodes("national-0")
-    federation.run_command("resume", federation.directory)
+    federation.run_checked("resume", federation.directory)
     if options.control:
         federation.back_up_nodes("national-0")
-    federation.wait_for_version(federation.wait_for_version(1)["version"] + 2)
+    federation.require_version(federation.require_version(1)["version"] + 2)
     time.sleep(2)
     restore_national_replica(federation)
-    has_progress = federation.poll_for_version(federation.wait_for_version(1)["version"] + 2, 45)
+    has_progress = federation.wait_for_version(federation.require_version(1)["version"] + 2, 45)
     status = federation.get_status()
     return (
         not has_progress,
@@ -471,16 +458,16 @@ def run_pause_scenario(federation: Federation, stops_region: bool) -> tuple[bool
     """A `pause` that exits with 0 must survive the restore. It may fail only while the region is down."""
     federation.create_nodes(build_config({"a": (1, 8)}))
     federation.start_federation()
-    federation.wait_for_version(1)
+    federation.require_version(1)
     federation.back_up_nodes("national-0")
-    federation.wait_for_version(federation.wait_for_version(1)["version"] + 1)
+    federation.require_version(federation.require_version(1)["version"] + 1)
     time.sleep(1)
     if stops_region:
         federation.kill_processes("a-replica-0")
-    result = federation.run_command("pause", federation.directory, check=False)
+    result = federation.run_command("pause", federation.directory)
     if result.returncode and stops_region:  # A repeated pause must not be confirmed either, unless it survives.
-        result = federation.run_command("pause", federation.directory, check=False)
-    federation.log_event(describe_result("pause", result))
+        result = federation.run_command("pause", federation.directory)
+    log_message(describe_result("pause", result))
     if result.returncode and stops_region:
         is_paused = federation.get_status()["paused"]
         if result.returncode != 1 or result.stdout or "restore" not in result.stderr or not is_paused:
@@ -489,21 +476,21 @@ def run_pause_scenario(federation: Federation, stops_region: bool) -> tuple[bool
                 + describe_result("pause", result)
             )
         federation.start_processes("a-replica-0")
-        wait_until(
-            lambda: federation.run_command("status", federation.directory, check=False).returncode == 0,
+        require_within(
+            lambda: federation.run_command("status", federation.directory).returncode == 0,
             90,
             "a leader in region a",
             1,
         )
-        result = federation.run_command("pause", federation.directory, check=False)
+        result = federation.run_command("pause", federation.directory)
         federation.kill_processes("a-replica-0")
-        federation.log_event(describe_result("the repeated pause", result))
+        log_message(describe_result("the repeated pause", result))
     if result.returncode:
         return True, f"with the region running, {describe_result('pause', result)}"
     restore_national_replica(federation)
     if stops_region:
         federation.start_processes("a-replica-0")
-    has_progress = federation.poll_for_version(federation.wait_for_version(1)["version"] + 3, 50)
+    has_progress = federation.wait_for_version(federation.require_version(1)["version"] + 3, 50)
     status = federation.get_status()
     return bool(has_progress) or not status["paused"], (
         f"3 further paid versions after the confirmed pause: {bool(has_progress)}; "
@@ -532,7 +519,7 @@ def run_upload_scenario(federation, inject_fault):
     federation.wait_for_log("throttled_site", "round 1: spend recorded")
     payload = (federation.get_data_directory(site_id) / "outbox" / "1.payload").read_bytes()
     file_name = f"{hashlib.sha256(payload).hexdigest()}-{len(payload)}"
-    wait_until(lambda: proxy.sent_byte_count > 0.75 * len(payload), 60, "75% of the upload")
+    require_within(lambda: proxy.sent_byte_count > 0.75 * len(payload), 60, "75% of the upload")
     prefix_paths = {
         node_id: path
         for node_id in replica_ids
@@ -544,7 +531,7 @@ def run_upload_scenario(federation, inject_fault):
             map(int, re.findall(r"- leader in term (\d+)", federation.read_log(node_id))), default=0
         ),
     )
-    federation.log_event(f"leader {leader_id}; prefixes { {n: p.stat().st_size for n, p in prefix_paths.items()} }")
+    log_message(f"leader {leader_id}; prefixes { {n: p.stat().st_size for n, p in prefix_paths.items()} }")
     inject_fault(leader_id, prefix_paths)
     result, listed_ids = wait_for_listed_sites(federation, 1)
     repeated_mib = (proxy.sent_byte_count - len(payload)) / (1 << 20)
@@ -601,8 +588,8 @@ def sign_renewal(federation, node_id, previous_roster, roster, lifetime_s=None):
             "FAKETIME_FORCE_MONOTONIC_FIX": "0",
         }
     directory = federation.get_node_directory(node_id)
-    federation.run_command("enrol", "renew", directory, *arguments, environment=environment)
-    federation.run_command(
+    federation.run_checked("enrol", "renew", directory, *arguments, environment=environment)
+    federation.run_checked(
         "roster",
         "sign",
         "--root-key",
@@ -622,20 +609,20 @@ def check_renewal_stall(federation, options):
         build_config({"a": (1, 8)}, schedule='deadline = "240s"\ngrace = "20s"\nstart_paused = true')
     )
     # The duration of `init` predicts the set-up time on a loaded machine.
-    lifetime_s = 80 + 6 * round(time.monotonic() - federation.start_time)
-    federation.set_policy(federation.list_nodes("a-site-*"), training_duration="160s")
+    lifetime_s = 80 + 6 * round(time.monotonic() - START_TIME)
+    federation.update_policy(*federation.list_nodes("a-site-*"), training_duration="160s")
     sign_renewal(federation, "a-replica-0", federation.directory / "roster", "roster-2", lifetime_s)
-    federation.run_command("enrol", "install", federation.get_node_directory("a-replica-0"), "roster-2")
+    federation.run_checked("enrol", "install", federation.get_node_directory("a-replica-0"), "roster-2")
     federation.start_federation()
     sign_renewal(federation, "a-replica-0", "roster-2", "roster-3")
     expiry = federation.wait_for_log("a-replica-0", r"a-replica-0 expires at (\S+)Z")[1]
     expiry_time = datetime.fromisoformat(expiry + "+00:00").timestamp()
     if not options.control:
         time.sleep(max(0, expiry_time - 80 - time.time()))
-        federation.run_command("resume", federation.directory)
+        federation.run_checked("resume", federation.directory)
         federation.wait_for_log("a-replica-0", "round 1: spec", expiry_time - 5 - time.time())
     federation.wait_for_log("a-replica-0", "ERROR.*a-replica-0 expired at", 300)
-    federation.log_event(federation.run_command("roster", "publish", federation.directory, "roster-3").stdout.strip())
+    log_message(federation.run_checked("roster", "publish", federation.directory, "roster-3"))
     start_time = time.monotonic()
     federation.wait_for_log("a-replica-0", "now uses roster 3", 300)
     delay_s = time.monotonic() - start_time
@@ -668,7 +655,7 @@ def check_truncated_export(federation, options):
     """Item 9. An in-place export stalls for 20 s after 20 of 2,000 rows. Control: it writes a temporary file."""
     create_csv_nodes(federation)
     federation.start_federation()
-    federation.wait_for_version(1)
+    federation.require_version(1)
     path, lines = federation.work_directory / "0.csv", build_csv_lines(2000)
     output_path = path.with_suffix(".tmp") if options.control else path
     with open(output_path, "w") as file:
@@ -693,7 +680,7 @@ def check_changing_export(federation, options):
     """Item 9. Half of the rows are withdrawn, then one row is appended every 2 s. Control: no appends."""
     create_csv_nodes(federation)
     federation.start_federation()
-    federation.wait_for_version(1)
+    federation.require_version(1)
     path, lines = federation.work_directory / "0.csv", build_csv_lines(1000)
     path.with_suffix(".tmp").write_text("".join(lines))
     path.with_suffix(".tmp").rename(path)
@@ -757,8 +744,8 @@ def check_misread_cells(federation: Federation, options: argparse.Namespace) -> 
                 + f"encoding = {encoding}\n" * bool(encoding)
                 + f'code_systems = {{ code = "{code_system}" }}\n' * bool(code_system),
             )
-            roster = federation.run_command("roster", "inspect", federation.directory / "roster").stdout
-            federation.run_command(
+            roster = federation.run_checked("roster", "inspect", federation.directory / "roster")
+            federation.run_checked(
                 "model",
                 "declare",
                 federation.directory,
@@ -769,11 +756,11 @@ def check_misread_cells(federation: Federation, options: argparse.Namespace) -> 
                 encoding or re.search(r'"encoding":\s*(\d+)', roster)[1],
             )
         (federation.work_directory / "input.csv").write_text(text)
-        result = federation.run_command("model", "predict", model_path, "input.csv", check=False)
+        result = federation.run_command("model", "predict", model_path, "input.csv")
         cells = [line.split(",")[1] for line in result.stdout.splitlines()[1:]]
         if result.returncode not in (0, 2) or bool(result.returncode) == bool(cells):
             raise HarnessError(describe_result("model predict", result))
-        federation.log_event(
+        log_message(
             f"encoding {encoding or 'default'}, code system {code_system}, {text.splitlines()[1:4]}: "
             f"{cells[:2]}; stderr {result.stderr[-330:]!r}"
         )
@@ -848,9 +835,9 @@ def check_records_directory(federation, options):
     trainer = f'[trainer]\ncommand = [{json.dumps(sys.executable)}, "-SI", "train.py"]\ndirectory = "trainer"\nsandbox = "none"'
     federation.create_nodes(build_config({"a": (1, sites)}, model='initial = "initial.safetensors"', extra=trainer))
     federation.start_federation()
-    number = federation.wait_for_version(2)["version"]
+    number = federation.require_version(2)["version"]
     (work_directory / "records-0" / "part.csv").unlink()
-    federation.wait_for_version(number + 5)
+    federation.require_version(number + 5)
     ledger = federation.read_ledger("a-site-0")
     failed_rounds = [release["round"] for release in ledger["releases"] if release["training"] == "failed"]
     return len(failed_rounds) > 1, (
@@ -863,20 +850,20 @@ def check_waive_unavailable(federation, options):
     federation.create_nodes(
         build_config({"a": (1, 8), "b": (1, 1), "c": (1, 1)}, privacy=LOW_FLOOR, schedule='period = "15s"')
     )
-    federation.set_policy(federation.list_nodes("a-site-*"), training_duration="4s")
+    federation.update_policy(*federation.list_nodes("a-site-*"), training_duration="4s")
     federation.start_federation()
-    first = federation.wait_for_version(1)
+    first = federation.require_version(1)
     if not options.control:
         federation.wait_for_log("a-replica-0", f"round {first['round'] + 1}: spec")
     federation.kill_processes("b-replica-0", "c-replica-0")
     if not options.control:
         federation.wait_for_log("national-0", "saved version 2")
     time.sleep(2)
-    served = federation.wait_for_version(1)
+    served = federation.require_version(1)
     federation.kill_processes("national-0")
     federation.start_processes("national-0")
-    latest = federation.poll_for_version(0, 60)
-    result = federation.run_command("waive", federation.directory, "b", "c", check=False)
+    latest = federation.wait_for_version(0, 60)
+    result = federation.run_command("waive", federation.directory, "b", "c")
     is_refused = result.returncode == 1 and "no recovery is waiting" in result.stderr
     return not latest or latest["version"] < served["version"] or not is_refused, (
         f"latest was {served['version']} before the restart, and is {latest and latest['version']} without "
@@ -884,61 +871,20 @@ def check_waive_unavailable(federation, options):
     )
 
 
-def main():
-    scenarios = {
-        name[6:].replace("_", "-"): function for name, function in globals().items() if name.startswith("check_")
-    }
-    parser = argparse.ArgumentParser(
-        description=__doc__,
-        formatter_class=argparse.RawDescriptionHelpFormatter,
-        epilog="\n".join(f"{name}: {function.__doc__}" for name, function in scenarios.items()),
-    )
-    parser.add_argument("product_directory", type=Path)
-    parser.add_argument("scenario", choices=scenarios, metavar="scenario")
-    parser.add_argument("--control", action="store_true", help="leave the trigger out")
+SCENARIOS = {name[6:].replace("_", "-"): function for name, function in globals().items() if name.startswith("check_")}
+
+
+def add_arguments(parser):
+    parser.add_argument("scenario", choices=SCENARIOS)
     parser.add_argument(
-        "--delay",
-        type=float,
-        help="lost-files, number-reuse*: seconds between serving and the disk loss",
+        "--delay", type=float, help="lost-files, number-reuse*: seconds between serving and the disk loss"
     )
     parser.add_argument("--period", help="lost-old-files: schedule.period, such as 1ms")
-    parser.add_argument("--log-directory", type=Path, help="copy the nodes' logs to this directory")
-    parser.add_argument("--in-namespace", action="store_true", help=argparse.SUPPRESS)
-    options = parser.parse_args()
-    if not options.in_namespace:
-        command = ["unshare", "-n" if os.geteuid() == 0 else "-rn"]
-        if subprocess.run([*command, "true"]).returncode:
-            print("HARNESS FAILED: cannot create a network namespace")
-            return 2
-        os.execvp("unshare", [*command, sys.executable, *sys.argv, "--in-namespace"])
-
-    def abort_run(signal_number, _):
-        raise HarnessError(f"received {signal.Signals(signal_number).name}")
-
-    for signal_number in (signal.SIGALRM, signal.SIGTERM, signal.SIGINT):
-        signal.signal(signal_number, abort_run)
-    signal.alarm(TIMEOUT_S)
-    label = options.scenario + " --control" * options.control
-    with tempfile.TemporaryDirectory(prefix="nareva-") as work_directory:
-        federation = Federation(options.product_directory.resolve(), Path(work_directory))
-        try:
-            subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-            is_broken, summary = scenarios[options.scenario](federation, options)
-            exit_status, result = (
-                int(is_broken),
-                f"{'BROKEN' if is_broken else 'HOLDS'} {label}: {summary}",
-            )
-        except Exception as error:
-            traceback.print_exc()
-            exit_status, result = 2, f"HARNESS FAILED {label}: {error!r}"
-        finally:
-            signal.alarm(0)
-            federation.kill_processes(*federation.processes)
-            if options.log_directory:
-                shutil.copytree(Path(work_directory) / "logs", options.log_directory, dirs_exist_ok=True)
-    print(result)
-    return exit_status
 
 
-if __name__ == "__main__":
-    sys.exit(main())
+def run_test(arguments, work_directory):
+    is_broken, summary = SCENARIOS[arguments.scenario](Federation(arguments.product, work_directory), arguments)
+    return not is_broken, summary
+
+
+run_scenario(run_test, TIMEOUT_S, add_arguments)

@@ -9,30 +9,20 @@ import sqlite3
 import subprocess
 import threading
 import time
-import urllib.request
-from contextlib import closing, suppress
+from contextlib import closing
 from datetime import datetime
 
-from plan import state_plan
+from harness.plan import state_plan
+from harness.scenario import send_request, wait_until
 
 PERIOD_S, DEADLINE_S, GRACE_S, TRAINING_DURATION_S = 60, 90, 20, 10
 REGIONS, SITES_PER_REGION = "abcd", 10
-HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def fetch_text(port, path):
     """Returns the body of a 200 response from loopback, or an empty string."""
-    with suppress(Exception):
-        return HTTP_OPENER.open(f"http://127.0.0.1:{port}{path}", timeout=1.5).read().decode() or "ok"
-    return ""
-
-
-def wait_until(condition, timeout_s):
-    """Returns the first true result of condition(), or None after timeout_s."""
-    deadline = time.time() + timeout_s
-    while not (result := condition()) and time.time() < deadline:
-        time.sleep(0.02)
-    return result or None
+    status, body, _ = send_request(int(port), path, 1.5)
+    return (body.decode() or "ok") if status == 200 else ""
 
 
 class Node:

@@ -5,17 +5,15 @@ Runs the cases in order on one federation, in a new network namespace. Needs roo
 Measurements are the lines with RESULT. The exit status is no verdict.
 """
 
-import os
 import signal
-import subprocess
 import sys
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-sys.dont_write_bytecode = True
-from federation import DEADLINE_S, GRACE_S, REGIONS, Federation, Node, fetch_text, wait_until
+from federation import DEADLINE_S, GRACE_S, REGIONS, Federation, Node, fetch_text
+from harness.scenario import enter_namespaces, wait_until
 
 STALL_TIMEOUT_S = DEADLINE_S + GRACE_S + 5
 
@@ -259,10 +257,7 @@ def partition_half_of_regions(federation):
 
 
 def main():
-    if os.environ.get("NAREVA_TEST_NAMESPACE_PID") != str(os.getpid()):
-        os.environ["NAREVA_TEST_NAMESPACE_PID"] = str(os.getpid())
-        os.execvp("unshare", ["unshare", "-n", sys.executable, *sys.argv])
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    enter_namespaces()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     cases = [globals()[name] for name in sys.argv[3:]]
     federation = Federation(Path(sys.argv[1]).resolve(), Path(sys.argv[2]).resolve())

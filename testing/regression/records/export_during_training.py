@@ -6,30 +6,29 @@ it writes 20 rows, and then one row each second. The site must decline, or train
 the same export begins before the round opens. Needs NumPy and safetensors.
 """
 
-import sys
 import time
 
-sys.dont_write_bytecode = True
-from harness import require, run_main, wait_until
 from own_trainer import create_federation, measure_totals
+
+from harness.scenario import require_condition, run_scenario, wait_until
 
 SITE_ID = "north-site-8"
 PATIENT_COUNT = 200
 
 
-def run_scenario(product, work_directory, is_control):
+def run_test(arguments, work_directory):
     lines = ["mrn,code\n", *(f"{1000 + index},7\n" for index in range(PATIENT_COUNT))]
-    federation = create_federation(product, work_directory, ["mrn,code\n1,1\n"] * 8 + ["".join(lines)])
+    federation = create_federation(arguments.product, work_directory, ["mrn,code\n1,1\n"] * 8 + ["".join(lines)])
     gate = work_directory / f"trainer/{SITE_ID}.gate"
     gate.touch()
     federation.start_process(*federation.list_nodes("*-site-*"))
-    require(
+    require_condition(
         wait_until(lambda: federation.read_log("north-site-0").count(" - started") == 9, 120),
         "no start of 9 sites",
     )
     federation.start_servers()
-    if not is_control:
-        require(wait_until(gate.with_suffix(".started").exists, 200, 0.05), "the trainer did not start")
+    if not arguments.control:
+        require_condition(wait_until(gate.with_suffix(".started").exists, 200, 0.05), "the trainer did not start")
     with open(work_directory / "8.csv", "w", buffering=1) as export:
         export.writelines(lines[:21])
         gate.unlink()
@@ -38,7 +37,7 @@ def run_scenario(product, work_directory, is_control):
                 break
             time.sleep(1)
             export.write(line)
-    federation.wait_for_version(1, 5)
+    federation.require_version(1, 5)
     is_listed = any(contribution["site"] == SITE_ID for contribution in federation.get_version(1)["contributions"])
     patient_count = measure_totals(federation)[0][7]
     ledger = federation.read_ledger(SITE_ID)
@@ -55,4 +54,4 @@ def run_scenario(product, work_directory, is_control):
     )
 
 
-run_main(run_scenario)
+run_scenario(run_test)

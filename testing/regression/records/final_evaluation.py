@@ -1,6 +1,17 @@
 """The budget's last round must evaluate the final model for planned_rounds = 12. The control has 13."""
 
-from command_harness import *
+import random
+
+from harness.commands import (
+    IS_CONTROL,
+    get_latest_version,
+    run_check,
+    run_federation,
+    run_nareva,
+    write_csv,
+    write_federation,
+)
+from harness.scenario import require_within
 
 ROUND_COUNT = 13 if IS_CONTROL else 12
 
@@ -40,7 +51,7 @@ held_out_fraction = 0.3""",
     )
     run_nareva("init", "federation.toml", "federation")
     with run_federation("federation") as url:
-        wait_until(lambda: get_latest_version(url) >= ROUND_COUNT, 400, "no last version")
+        require_within(lambda: get_latest_version(url) >= ROUND_COUNT, 400, "no last version")
         report = run_nareva("model", "report", "federation", "--timeout", 60).stdout
     return (
         "Measured on these weights" in report,

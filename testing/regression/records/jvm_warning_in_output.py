@@ -4,9 +4,14 @@ A site and each command run as PID 1 of separate PID namespaces, like containers
 performance counters is a tmpfs in the script's own mount namespace. In the control, the commands get no PID namespace.
 """
 
+import os
 import pwd
+import signal
+import subprocess
+from pathlib import Path
 
-from command_harness import *
+from harness.commands import IS_CONTROL, PRODUCT, run_check, run_nareva, write_csv, write_federation, write_model
+from harness.scenario import require_within
 
 CONTAINER_PREFIX = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc"]
 SITE = "federation/nodes/north-site-0"
@@ -27,7 +32,7 @@ def check_standard_output():
         start_new_session=True,
     )
     try:
-        wait_until(lambda: run_nareva("ledger", SITE, check=False).returncode == 0, 120, "no ledger")
+        require_within(lambda: run_nareva("ledger", SITE, check=False).returncode == 0, 120, "no ledger")
         outputs = [
             subprocess.run(
                 [*([] if IS_CONTROL else CONTAINER_PREFIX), PRODUCT / "bin/nareva", *arguments],

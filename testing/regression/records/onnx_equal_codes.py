@@ -1,6 +1,6 @@
 """ONNX must match `predict` for a list with two spellings of one code. Needs NumPy and onnxruntime."""
 
-from command_harness import *
+from harness.commands import IS_CONTROL, parse_csv, run_check, run_nareva, write_csv, write_model
 
 
 def check_equal_codes():

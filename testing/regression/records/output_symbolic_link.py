@@ -1,6 +1,9 @@
 """`-o LINK` must write the link's target, or fail. The control names the target itself."""
 
-from command_harness import *
+import os
+from pathlib import Path
+
+from harness.commands import IS_CONTROL, run_check, run_nareva, write_csv, write_model
 
 
 def check_symbolic_link():

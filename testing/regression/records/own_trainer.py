@@ -5,9 +5,10 @@ import math
 import sys
 
 import numpy
-from harness import Federation
 from rotation import restore_total
 from safetensors.numpy import save_file
+
+from federation import Federation
 
 DIMENSION = 400
 TRAINER = """import time
@@ -73,7 +74,7 @@ sites = [{sites}]
 """,
     )
     for site_id in federation.list_nodes("*-site-*"):
-        (federation.get_node(site_id) / "records.toml").write_text('patient_id = "mrn"\n')
+        (federation.get_node_directory(site_id) / "records.toml").write_text('patient_id = "mrn"\n')
         federation.update_policy(site_id, trust_trainer_clipping=True)
         if training_duration:
             federation.update_policy(site_id, training_duration=training_duration)

@@ -11,10 +11,10 @@ import csv
 import io
 import sys
 
-sys.dont_write_bytecode = True
-from harness import require, run_main
 from own_trainer import create_federation, measure_totals, start_federation
 from sensitivity import measure_category, run_statistics_round
+
+from harness.scenario import require_condition, run_scenario
 
 
 def build_file(patient_ids, missing_ids):
@@ -30,20 +30,24 @@ def build_file(patient_ids, missing_ids):
     return output.getvalue()
 
 
-def run_scenario(product, work_directory, is_control):
-    patient_ids = ["00123", "123", " 0123 ", "123.0"] if is_control else ["00123", '="00123"', '="123"', "'00123"]
-    missing_ids = ["", "#N/A"] if is_control else ['=""', "#NV"]
+def run_test(arguments, work_directory):
+    patient_ids = (
+        ["00123", "123", " 0123 ", "123.0"] if arguments.control else ["00123", '="00123"', '="123"', "'00123"]
+    )
+    missing_ids = ["", "#N/A"] if arguments.control else ['=""', "#NV"]
     first_file, other_file = build_file(patient_ids, missing_ids), build_file([], missing_ids)
     if "--built-in" in sys.argv:
-        federation = run_statistics_round(product, work_directory, first_file.encode(), other_file.encode(), 50, 1)
+        federation = run_statistics_round(
+            arguments.product, work_directory, first_file.encode(), other_file.encode(), 50, 1
+        )
         totals = {code: measure_category(federation, f"c{code}")[0] for code in (1, 7, 8, 9)}
         deviation = measure_category(federation, "c7")[1]
     else:
-        federation = create_federation(product, work_directory, [first_file] + [other_file] * 7)
+        federation = create_federation(arguments.product, work_directory, [first_file] + [other_file] * 7)
         start_federation(federation)
-        federation.wait_for_version(1, 240)
+        federation.require_version(1, 240)
         totals, deviation = measure_totals(federation)
-    require(totals[1] > 50, f"160 ordinary patients add only {totals[1]:.2f} B")
+    require_condition(totals[1] > 50, f"160 ordinary patients add only {totals[1]:.2f} B")
     return (
         totals[7] <= 1 + 4 * deviation and max(totals[8], totals[9]) <= 4 * deviation,
         (
@@ -53,4 +57,4 @@ def run_scenario(product, work_directory, is_control):
     )
 
 
-run_main(run_scenario)
+run_scenario(run_test)

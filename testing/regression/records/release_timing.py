@@ -12,8 +12,8 @@ import statistics
 import struct
 import sys
 
-sys.dont_write_bytecode = True
-from harness import Federation, require, run_main
+from federation import Federation
+from harness.scenario import require_condition, run_scenario
 
 DIMENSION = 200000
 BEHAVIORS = ["success", "crash", "hang", "nan", "slow"]
@@ -43,7 +43,7 @@ def read_delivery_times(federation, site_id):
     }
 
 
-def run_scenario(product, work_directory, is_control):
+def run_test(arguments, work_directory):
     unit = "patient" if "--patient" in sys.argv else "hospital"
     is_built_in = f"--{unit}" in sys.argv
     for index in range(8):
@@ -62,7 +62,7 @@ def run_scenario(product, work_directory, is_control):
         (work_directory / "trainer/train.sh").write_text(TRAINER)
         write_tensor_file(work_directory / "initial.safetensors", 0)
         write_tensor_file(work_directory / "trainer/nan.safetensors", float("nan"))
-        if not is_control:
+        if not arguments.control:
             (work_directory / "trainer/faults").touch()
         tables = (
             '[model]\ninitial = "initial.safetensors"\n'
@@ -70,7 +70,7 @@ def run_scenario(product, work_directory, is_control):
         )
     sites = ", ".join(f'{{ csv = "{index}.csv" }}' for index in range(8))
     federation = Federation(
-        product,
+        arguments.product,
         work_directory,
         f"""name = "test"
 {tables}
@@ -95,13 +95,13 @@ sites = [{sites}]
     federation.start_servers()
     for process_site_ids in (site_ids[:1], site_ids[1:2], site_ids[2:]):
         federation.start_process(*process_site_ids)
-    federation.wait_for_version(15 if is_built_in else 32, 500)
+    federation.require_version(15 if is_built_in else 32, 500)
     observed, reference = (read_delivery_times(federation, site_id) for site_id in site_ids[:2])
     differences = {}
     for round_number in sorted(observed.keys() & reference.keys())[2:]:
-        name = "300000 rows" if is_built_in else "success" if is_control else BEHAVIORS[round_number % 5]
+        name = "300000 rows" if is_built_in else "success" if arguments.control else BEHAVIORS[round_number % 5]
         differences.setdefault(name, []).append(round(1000 * (observed[round_number] - reference[round_number])))
-    require(differences, "no round has both deliveries")
+    require_condition(differences, "no round has both deliveries")
     print(
         differences,
         [release["training"] for release in federation.read_ledger(site_ids[0])["releases"]],
@@ -113,4 +113,4 @@ sites = [{sites}]
     ), f"median delay against the reference site, in ms: {medians}"
 
 
-run_main(run_scenario)
+run_scenario(run_test)

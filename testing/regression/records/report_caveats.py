@@ -6,27 +6,27 @@ stopped, trust_trainer_clipping is set to false and training_duration is set. `p
 since they apply to the published release. The control leaves policy.toml unchanged. Needs NumPy and safetensors.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
-from harness import require, run_main
 from own_trainer import create_federation, start_federation
+
+from harness.scenario import require_condition, run_scenario
 
 SITE_ID = "north-site-0"
 
 
-def run_scenario(product, work_directory, is_control):
-    federation = create_federation(product, work_directory, ["mrn,code\n1,1\n2,2\n"] * 8, training_duration=None)
+def run_test(arguments, work_directory):
+    federation = create_federation(
+        arguments.product, work_directory, ["mrn,code\n1,1\n2,2\n"] * 8, training_duration=None
+    )
     start_federation(federation)
-    federation.wait_for_version(1, 300)
-    federation.stop_process(SITE_ID)
-    require(
-        "own trainer" in federation.run_checked("privacy", "report", federation.get_node(SITE_ID)),
+    federation.require_version(1, 300)
+    federation.stop_processes(SITE_ID)
+    require_condition(
+        "own trainer" in federation.run_checked("privacy", "report", federation.get_node_directory(SITE_ID)),
         "the first report has no own-trainer caveat",
     )
-    if not is_control:
+    if not arguments.control:
         federation.update_policy(SITE_ID, trust_trainer_clipping=False, training_duration="30s")
-    report = federation.run_checked("privacy", "report", federation.get_node(SITE_ID))
+    report = federation.run_checked("privacy", "report", federation.get_node_directory(SITE_ID))
     print(report.split("## A patient with")[0])
     has_trainer_caveat = "own trainer" in report
     denies_timing_leak = "so it reveals nothing of the records" in report
@@ -36,4 +36,4 @@ def run_scenario(product, work_directory, is_control):
     )
 
 
-run_main(run_scenario)
+run_scenario(run_test)

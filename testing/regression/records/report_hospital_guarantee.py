@@ -7,12 +7,11 @@ not claim the hospital guarantee. The control loses no data, and --ledger-only l
 """
 
 import shutil
-import signal
 import sys
 import time
 
-sys.dont_write_bytecode = True
-from harness import Federation, require, run_main, wait_until
+from federation import Federation
+from harness.scenario import require_condition, run_scenario, wait_until
 
 SITE_ID = "north-site-0"
 TOML = """name = "test"
@@ -39,34 +38,34 @@ sites = 8
 """
 
 
-def run_scenario(product, work_directory, is_control):
-    federation = Federation(product, work_directory, TOML)
+def run_test(arguments, work_directory):
+    federation = Federation(arguments.product, work_directory, TOML)
     federation.start_servers()
     federation.start_process(*federation.list_nodes("*-site-*"))
-    federation.wait_for_version(2, 240)
-    require(federation.read_ledger(SITE_ID)["releases"], "the site made no release")
-    if not is_control:
+    federation.require_version(2, 240)
+    require_condition(federation.read_ledger(SITE_ID)["releases"], "the site made no release")
+    if not arguments.control:
         time.sleep(10)
         lost_ids = [SITE_ID] if "--ledger-only" in sys.argv else [SITE_ID, "national-0", "north-replica-0"]
         for node_id in lost_ids:
-            federation.stop_process(node_id, signal.SIGKILL)
-            shutil.rmtree(federation.get_node(node_id) / "data")
+            federation.kill_processes(node_id)
+            shutil.rmtree(federation.get_node_directory(node_id) / "data")
         for node_id in reversed(lost_ids):
             federation.start_process(node_id)
         message = "adopted" if "--ledger-only" in sys.argv else "doubt"
-        require(
+        require_condition(
             wait_until(
-                lambda: message in federation.run_command("ledger", federation.get_node(SITE_ID)).stdout,
+                lambda: message in federation.run_command("ledger", federation.get_node_directory(SITE_ID)).stdout,
                 180,
                 3,
             ),
             f"the ledger does not show {message!r}",
         )
         if message == "doubt":
-            federation.run_checked("ledger", federation.get_node(SITE_ID), "--accept-max-spend")
-    federation.stop_process(SITE_ID)
+            federation.run_checked("ledger", federation.get_node_directory(SITE_ID), "--accept-max-spend")
+    federation.stop_processes(SITE_ID)
     federation.update_policy(SITE_ID, unit="hospital")
-    report = federation.run_checked("privacy", "report", federation.get_node(SITE_ID))
+    report = federation.run_checked("privacy", "report", federation.get_node_directory(SITE_ID))
     print(report.split("## A patient with")[0])
     claims_hospital_guarantee = "any change to this hospital's records" in report
     origins = [release["origin"] for release in federation.read_ledger(SITE_ID)["releases"]]
@@ -76,4 +75,4 @@ def run_scenario(product, work_directory, is_control):
     )
 
 
-run_main(run_scenario)
+run_scenario(run_test)

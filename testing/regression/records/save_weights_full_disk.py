@@ -1,14 +1,18 @@
 """A failed nareva.save_weights must leave the previous file intact. Needs NumPy and safetensors."""
 
-from command_harness import *
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+from harness.commands import IS_CONTROL, PRODUCT, run_check
 
 
 def check_full_disk():
     sys.path.insert(0, str(PRODUCT / "clients/python/src"))
+    import nareva
     import numpy
     import safetensors.numpy
-
-    import nareva
 
     os.mkdir("output")
     subprocess.run(

@@ -1,6 +1,8 @@
 """`model predict` must score every line of a tab-separated export from its own cells, or warn."""
 
-from command_harness import *
+from pathlib import Path
+
+from harness.commands import IS_CONTROL, parse_csv, run_check, run_nareva, write_model
 
 
 def predict_risks(notes):

@@ -1,6 +1,6 @@
 """A power of ten with a superscript exponent must be read as that power, or make the row invalid."""
 
-from command_harness import *
+from harness.commands import IS_CONTROL, parse_csv, run_check, run_nareva, write_csv, write_model
 
 
 def check_superscript():

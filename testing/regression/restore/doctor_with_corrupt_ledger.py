@@ -2,15 +2,17 @@
 
 import os
 
-from federation import describe_result, log_message, require_condition, run_scenario, wait_until
 from operations import create_federation
+
+from federation import describe_result
+from harness.scenario import log_message, require_condition, run_scenario, wait_until
 
 SITE_ID = "north-site-0"
 
 
 def run_test(arguments, work_directory):
     federation = create_federation(arguments.product, work_directory, national_replicas=1)
-    federation.start_nodes("north-replica-0", SITE_ID)
+    federation.start_processes("north-replica-0", SITE_ID)
     require_condition(
         wait_until(
             lambda: (
@@ -20,10 +22,10 @@ def run_test(arguments, work_directory):
         ),
         "the nodes did not start",
     )
-    federation.stop_nodes(SITE_ID)
+    federation.stop_processes(SITE_ID)
     if not arguments.control:
         os.truncate(federation.get_data_directory(SITE_ID) / "ledger.db", 5000)
-        federation.start_nodes(SITE_ID)
+        federation.start_processes(SITE_ID)
         require_condition(federation.processes[SITE_ID].wait(60) != 0, "the site accepted the truncated ledger")
         log_message(federation.read_log(SITE_ID).splitlines()[-1])
     result = federation.run_command("doctor", federation.get_node_directory(SITE_ID))

@@ -5,8 +5,10 @@ The national tier keeps the site's last signed header. The control renews no key
 
 import time
 
-from federation import describe_result, log_message, run_scenario, wait_until
 from operations import create_federation, read_ledger, train_versions, wait_for_reconciliation
+
+from federation import describe_result
+from harness.scenario import log_message, run_scenario, wait_until
 
 SITE_ID = "north-site-0"
 REPLICA_ID = "north-replica-0"
@@ -15,7 +17,7 @@ REPLICA_ID = "north-replica-0"
 def run_test(arguments, work_directory):
     federation = create_federation(arguments.product, work_directory, national_replicas=1, site_count=9)
     site_directory = federation.get_node_directory(SITE_ID)
-    federation.start_nodes()
+    federation.start_all_nodes()
     federation.require_version(2)
     federation.run_checked("backup", federation.get_node_directory(REPLICA_ID), work_directory / "region-backup")
     federation.run_checked("backup", site_directory, work_directory / "site-backup")
@@ -35,17 +37,17 @@ def run_test(arguments, work_directory):
             *federation.directory.glob("nodes/*/keys-*/*.request"),
         )
         federation.run_checked("roster", "publish", federation.directory, work_directory / "roster-2")
-    federation.require_version(federation.get_latest_version() + 10)
+    federation.require_version(federation.get_latest_number() + 10)
     federation.pause_training()
     expected = read_ledger(federation, SITE_ID)
     log_message(f"before the loss: {expected}")
     for attempt in range(1, 5):
-        federation.stop_nodes("sites", REPLICA_ID)
+        federation.stop_processes("sites", REPLICA_ID)
         federation.delete_data(SITE_ID, REPLICA_ID)
         federation.run_checked("restore", federation.get_node_directory(REPLICA_ID), work_directory / "region-backup")
         federation.run_checked("restore", site_directory, work_directory / "site-backup")
         restored = read_ledger(federation, SITE_ID)
-        federation.start_nodes("sites", REPLICA_ID)
+        federation.start_processes("sites", REPLICA_ID)
         wait_until(lambda: read_ledger(federation, SITE_ID) not in (None, restored), 90, 1)
         time.sleep(5)
         ledger = wait_for_reconciliation(federation, SITE_ID)
@@ -57,8 +59,8 @@ def run_test(arguments, work_directory):
     train_versions(federation, 3)
     ledger = read_ledger(federation, SITE_ID)
     log_message(describe_result(federation.run_command("ledger", site_directory)))
-    federation.stop_nodes("sites")
-    federation.start_nodes("sites")
+    federation.stop_processes("sites")
+    federation.start_processes("sites")
     train_versions(federation, 3)
     return not ledger["doubts"] and ledger["total"] >= expected["total"], (
         f"expected total {expected['total']}; 3 versions after restore {attempt}: {ledger}; "

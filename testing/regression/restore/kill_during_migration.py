@@ -4,23 +4,16 @@ The earlier release is killed in the middle of a round. The control upgrades wit
 """
 
 import re
-import signal
 import sqlite3
 import subprocess
 import time
 from contextlib import closing
 from pathlib import Path
 
-from federation import (
-    Federation,
-    build_toml,
-    describe_result,
-    log_message,
-    require_condition,
-    run_scenario,
-    wait_until,
-)
 from operations import copy_disk, install_old_disk, read_ledger
+
+from federation import Federation, build_toml, describe_result
+from harness.scenario import log_message, require_condition, run_scenario, wait_until
 
 SITE_ID = "north-site-0"
 SERVER_IDS = ["national-0", "north-replica-0"]
@@ -35,7 +28,7 @@ def read_releases(data_directory):
 
 
 def start_with_kill(federation, node_id, index):
-    federation.start_nodes(
+    federation.start_processes(
         node_id,
         prefix=[
             "env",
@@ -73,11 +66,11 @@ def check_ledger_kills(federation, expected_rows, failures):
         install_old_disk(federation, SITE_ID)
         start_with_kill(federation, SITE_ID, index)
         if wait_for_site(federation):
-            federation.stop_nodes(SITE_ID, signal_number=signal.SIGKILL)
+            federation.kill_processes(SITE_ID)
             break
-        federation.start_nodes(SITE_ID)
+        federation.start_processes(SITE_ID)
         is_running = wait_for_site(federation)
-        federation.stop_nodes(SITE_ID, signal_number=signal.SIGKILL)
+        federation.kill_processes(SITE_ID)
         holds = is_running and read_releases(federation.get_data_directory(SITE_ID)) == (
             3,
             expected_rows,
@@ -94,12 +87,12 @@ def check_replica_kills(federation, node_id, version, history, failures):
     for index in range(1, 30):
         for each in SERVER_IDS:
             install_old_disk(federation, each)
-        federation.start_nodes(other_id)
+        federation.start_processes(other_id)
         start_with_kill(federation, node_id, index)
         if not wait_until(lambda: federation.processes[node_id].poll() is not None, 20, 0.1):
-            federation.stop_nodes(*SERVER_IDS, signal_number=signal.SIGKILL)
+            federation.kill_processes(*SERVER_IDS)
             return index - 1
-        federation.start_nodes(node_id)
+        federation.start_processes(node_id)
         holds = all(
             federation.wait_for_version(version, 60, each) and federation.hash_history(version, each) == history
             for each in SERVER_IDS
@@ -108,7 +101,7 @@ def check_replica_kills(federation, node_id, version, history, failures):
         if not holds:
             failures.append((node_id, index))
             log_message(federation.read_log(node_id).splitlines()[-1])
-        federation.stop_nodes(*SERVER_IDS, signal_number=signal.SIGKILL)
+        federation.kill_processes(*SERVER_IDS)
     return index
 
 
@@ -126,9 +119,9 @@ def run_test(arguments, work_directory):
         check=True,
     )
     federation = Federation(arguments.old, work_directory, build_toml(national_replicas=1, dimension=1024, period="5s"))
-    site_ids = federation.list_ids("*-site-*")
+    site_ids = federation.list_nodes("*-site-*")
     site_data = federation.get_data_directory(SITE_ID)
-    federation.start_nodes()
+    federation.start_all_nodes()
     federation.require_version(3)
     history = federation.hash_history(3)
     row_count = len(read_releases(site_data)[1])
@@ -137,7 +130,7 @@ def run_test(arguments, work_directory):
         "no new release",
     )
     time.sleep(arguments.delay)
-    federation.stop_nodes(signal_number=signal.SIGKILL)
+    federation.kill_processes(*federation.processes)
     for node_id in [SITE_ID, *SERVER_IDS]:
         copy_disk(federation, node_id)
     old_rows = {each: read_releases(federation.get_data_directory(each))[1] for each in site_ids}
@@ -153,7 +146,7 @@ def run_test(arguments, work_directory):
             kill_counts += [check_replica_kills(federation, each, 3, history, failures) for each in SERVER_IDS]
     for node_id in [SITE_ID, *SERVER_IDS]:
         install_old_disk(federation, node_id)
-    federation.start_nodes()
+    federation.start_all_nodes()
     if not federation.wait_for_version(7):
         return False, f"training did not continue after the upgrade; failures: {failures}"
     federation.pause_training()

@@ -4,11 +4,12 @@ The control does not kill it.
 """
 
 import json
-import signal
 import time
 
-from federation import describe_result, log_message, require_condition, run_scenario, wait_until
 from operations import create_federation
+
+from federation import describe_result
+from harness.scenario import log_message, require_condition, run_scenario, wait_until
 
 RESTORED_ID = "national-2"
 
@@ -16,15 +17,15 @@ RESTORED_ID = "national-2"
 def run_test(arguments, work_directory):
     federation = create_federation(arguments.product, work_directory, period="0s")
     national_ids = federation.national_ids
-    federation.start_nodes()
+    federation.start_all_nodes()
     federation.require_version(68, 600)
     version = federation.pause_training()
-    federation.stop_nodes("sites")
+    federation.stop_processes("sites")
     federation.run_checked("backup", federation.get_node_directory(RESTORED_ID), work_directory / "backup")
-    federation.stop_nodes(*national_ids)
+    federation.stop_processes(*national_ids)
     federation.delete_data(*national_ids)
     federation.run_checked("restore", federation.get_node_directory(RESTORED_ID), work_directory / "backup")
-    federation.start_nodes(*national_ids)
+    federation.start_processes(*national_ids)
     if not arguments.control:
         require_condition(
             wait_until(
@@ -34,9 +35,9 @@ def run_test(arguments, work_directory):
             ),
             "no peer copied a file",
         )
-        federation.stop_nodes(RESTORED_ID, signal_number=signal.SIGKILL)
+        federation.kill_processes(RESTORED_ID)
         time.sleep(arguments.delay)
-        federation.start_nodes(RESTORED_ID)
+        federation.start_processes(RESTORED_ID)
     federation.require_version(version)
     lost_numbers = json.loads(federation.fetch_path("latest")[1]).get("lost_versions", [])
     have_returned = wait_until(

@@ -12,7 +12,6 @@ import hashlib
 import json
 import time
 
-from federation import describe_result, log_message, require_condition, run_scenario, wait_until
 from operations import (
     copy_disk,
     create_federation,
@@ -24,15 +23,18 @@ from operations import (
     wait_for_leader,
 )
 
+from federation import describe_result
+from harness.scenario import log_message, require_condition, run_scenario, wait_until
+
 
 def copy_disks(federation):
-    federation.stop_nodes(*federation.national_ids)
+    federation.stop_processes(*federation.national_ids)
     for node_id in federation.national_ids:
         copy_disk(federation, node_id)
 
 
 def start_group(federation, version):
-    federation.start_nodes(*federation.national_ids)
+    federation.start_processes(*federation.national_ids)
     wait_for_leader(federation, "national-0")
     federation.require_version(version)
 
@@ -55,7 +57,7 @@ def run_test(arguments, work_directory):
     regions = ("north", "south") if arguments.case == "reuse" else ("north",)
     federation = create_federation(arguments.product, work_directory, period="0s", regions=regions)
     national_ids = federation.national_ids
-    federation.start_nodes()
+    federation.start_all_nodes()
     federation.require_version(30)
     if not arguments.short_log:
         require_condition(
@@ -69,7 +71,7 @@ def run_test(arguments, work_directory):
         copy_disks(federation)
     for _ in range(4):  # A split vote would give the rebuilt group a higher term.
         if "national-0" in federation.processes:
-            federation.stop_nodes(*national_ids)
+            federation.stop_processes(*national_ids)
         federation.delete_data(*national_ids)
         start_group(federation, old_version)
         if get_term(federation) <= old_term:
@@ -79,11 +81,11 @@ def run_test(arguments, work_directory):
         start_group(federation, old_version)
     while get_term(federation) < old_term:
         leader_id = wait_for_leader(federation, "national-0")
-        federation.stop_nodes(leader_id)
-        federation.start_nodes(leader_id)
+        federation.stop_processes(leader_id)
+        federation.start_processes(leader_id)
         wait_for_leader(federation, "national-0")
     if arguments.case == "reuse":
-        federation.stop_nodes("south-replica-0")
+        federation.stop_processes("south-replica-0")
     served_version = train_versions(federation, arguments.version_count)
     records = hash_records(federation, served_version, "national-0")
     key_sum_hashes = {}
@@ -95,24 +97,24 @@ def run_test(arguments, work_directory):
 
     leader_id = wait_for_leader(federation, "national-0")
     returned_id = next(each for each in reversed(national_ids) if each != leader_id)
-    federation.stop_nodes(returned_id)
+    federation.stop_processes(returned_id)
     install_old_disk(federation, returned_id)
-    federation.start_nodes(returned_id)
+    federation.start_processes(returned_id)
     wait_for_leader(federation, returned_id, 30)
     if arguments.case != "no-outage":
-        federation.stop_nodes("north-replica-0")
+        federation.stop_processes("north-replica-0")
     log_message(f"{returned_id} elected: {restart_leaders_until_elected(federation, returned_id)}")
     if arguments.short_log:
-        federation.stop_nodes(leader_id)
+        federation.stop_processes(leader_id)
         federation.delete_data(leader_id)
-        federation.start_nodes(leader_id)
+        federation.start_processes(leader_id)
         wait_for_leader(federation, leader_id, 30)
     time.sleep(arguments.delay)
-    latest_versions = [federation.get_latest_version(each, 5) for each in national_ids]
+    latest_versions = [federation.get_latest_number(each, 5) for each in national_ids]
     log_status(federation, f"after the failover, with {count_files(federation, 'payloads/*')} files")
 
     if arguments.case != "no-outage":
-        federation.start_nodes(f"{regions[-1]}-replica-0")
+        federation.start_processes(f"{regions[-1]}-replica-0")
     wait_until(
         lambda: (
             federation.run_command("resume", federation.directory)

@@ -4,7 +4,6 @@ site's ledger are then lost, and the regional leader is killed before the nation
 The control returns a disk that was copied directly after the rebuild.
 """
 
-from federation import describe_result, log_message, require_condition, run_scenario, wait_until
 from operations import (
     copy_disk,
     create_federation,
@@ -19,6 +18,9 @@ from operations import (
     wait_for_reconciliation,
 )
 
+from federation import describe_result
+from harness.scenario import log_message, require_condition, run_scenario, wait_until
+
 SITE_ID = "north-site-0"
 REPLICA_IDS = [f"north-replica-{index}" for index in range(3)]
 
@@ -28,12 +30,12 @@ def get_term(federation):
 
 
 def restart_region(federation, copies_disks, deletes_data):
-    federation.stop_nodes(*REPLICA_IDS)
+    federation.stop_processes(*REPLICA_IDS)
     for replica_id in REPLICA_IDS if copies_disks else []:
         copy_disk(federation, replica_id)
     if deletes_data:
         federation.delete_data(*REPLICA_IDS)
-    federation.start_nodes(*REPLICA_IDS)
+    federation.start_processes(*REPLICA_IDS)
     wait_for_leader(federation, REPLICA_IDS[0])
 
 
@@ -46,7 +48,7 @@ def run_test(arguments, work_directory):
         regional_replicas=3,
         site_count=9,
     )
-    federation.start_nodes()
+    federation.start_all_nodes()
     require_condition(
         wait_until(
             lambda: all(
@@ -70,17 +72,17 @@ def run_test(arguments, work_directory):
 
     leader_id = wait_for_leader(federation, REPLICA_IDS[0])
     returned_id = next(each for each in reversed(REPLICA_IDS) if each != leader_id)
-    federation.stop_nodes(returned_id)
+    federation.stop_processes(returned_id)
     install_old_disk(federation, returned_id)
-    federation.start_nodes(returned_id)
+    federation.start_processes(returned_id)
     wait_for_leader(federation, returned_id, 15)
     log_status(federation, f"{returned_id} returned")
-    federation.stop_nodes("national-0", "sites")
+    federation.stop_processes("national-0", "sites")
     federation.delete_data("national-0", SITE_ID)
     log_message(f"{returned_id} elected: {restart_leaders_until_elected(federation, returned_id)}")
-    federation.start_nodes("national-0", "sites")
+    federation.start_processes("national-0", "sites")
     federation.require_version(old_version)
-    latest_version = federation.get_latest_version()
+    latest_version = federation.get_latest_number()
     ledger = wait_for_reconciliation(federation, SITE_ID)
     log_status(federation, "after the national recovery")
     log_message(f"ledger before: {expected_ledger}; after: {ledger}")

@@ -2,16 +2,16 @@
 
 import json
 import shutil
-import signal
 import sqlite3
 from contextlib import closing
 
-from federation import Federation, build_toml, log_message, require_condition, wait_until
+from federation import Federation, build_toml
+from harness.scenario import log_message, require_condition, wait_until
 
 
 def create_federation(product, work_directory, period="1s", **options):
     federation = Federation(product, work_directory, build_toml(period=period, dimension=1024, **options))
-    for site_id in federation.list_ids("*-site-*"):
+    for site_id in federation.list_nodes("*-site-*"):
         with open(federation.get_node_directory(site_id) / "policy.toml", "a") as policy:
             policy.write('\ntraining_duration = "100ms"\n')
     return federation
@@ -33,7 +33,7 @@ def log_status(federation, label):
         for group in status["groups"]
         for each in group["replicas"]
     ]
-    latest = [federation.get_latest_version(replica[0], 4) for replica in replicas]
+    latest = [federation.get_latest_number(replica[0], 4) for replica in replicas]
     exited = {name: process.poll() for name, process in federation.processes.items() if process.poll() is not None}
     log_message(
         f"{label}: status exit {result.returncode}, {replicas}, latest {latest}, exited {exited}, "
@@ -59,8 +59,8 @@ def restart_leaders_until_elected(federation, node_id):
         leader_id = wait_for_leader(federation, node_id, 30)
         if leader_id == node_id or not leader_id or federation.processes[node_id].poll() is not None:
             return leader_id == node_id
-        federation.stop_nodes(leader_id, signal_number=signal.SIGKILL)
-        federation.start_nodes(leader_id)
+        federation.kill_processes(leader_id)
+        federation.start_processes(leader_id)
     return False
 
 
@@ -74,7 +74,7 @@ def install_old_disk(federation, node_id):
 
 
 def train_versions(federation, version_count):
-    version = federation.get_latest_version()
+    version = federation.get_latest_number()
     require_condition(version >= 0, "latest is unavailable")
     federation.run_checked("resume", federation.directory)
     federation.require_version(version + version_count, 400)

@@ -6,17 +6,19 @@ The control restores only from the newer backup.
 import json
 import time
 
-from federation import describe_result, log_message, run_scenario, wait_until
 from operations import create_federation
+
+from federation import describe_result
+from harness.scenario import log_message, run_scenario, wait_until
 
 NODE_ID = "national-0"
 
 
 def restore_group(federation, backup_name, min_version):
-    federation.stop_nodes(NODE_ID)
+    federation.stop_processes(NODE_ID)
     federation.delete_data(NODE_ID)
     federation.run_checked("restore", federation.get_node_directory(NODE_ID), federation.work_directory / backup_name)
-    federation.start_nodes(NODE_ID)
+    federation.start_processes(NODE_ID)
     federation.require_version(min_version)
     latest = json.loads(federation.fetch_path("latest")[1])
     log_message(
@@ -28,12 +30,12 @@ def restore_group(federation, backup_name, min_version):
 
 def run_test(arguments, work_directory):
     federation = create_federation(arguments.product, work_directory, period="0s", national_replicas=1)
-    federation.start_nodes()
+    federation.start_all_nodes()
     federation.require_version(1)
     federation.run_checked("backup", federation.get_node_directory(NODE_ID), work_directory / "old")
     federation.require_version(34, 400)
     federation.run_checked("backup", federation.get_node_directory(NODE_ID), work_directory / "newer")
-    log_message(f"the newer backup ends at or before version {federation.get_latest_version()}")
+    log_message(f"the newer backup ends at or before version {federation.get_latest_number()}")
     federation.require_version(97, 600)
     version = federation.pause_training()
     time.sleep(4)

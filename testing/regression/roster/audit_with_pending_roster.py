@@ -5,10 +5,8 @@ A renewal of the national keys is published during a round, and the audit is giv
 --control gives it the previous roster.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
-from federation import *
+from federation import Federation, build_toml
+from harness.scenario import require_condition, run_on_federation, wait_until
 
 SLOW_SITE_ID = "north-site-8"
 
@@ -16,7 +14,7 @@ SLOW_SITE_ID = "north-site-8"
 def check_audit(federation, is_control):
     federation.initialize_nodes(build_toml(regions=(("north", 1, 9),), period="20m", deadline="15m", grace="3m"))
     # One slow hospital keeps round 1 open.
-    with open(federation.get_directory(SLOW_SITE_ID) / "policy.toml", "a") as policy:
+    with open(federation.get_node_directory(SLOW_SITE_ID) / "policy.toml", "a") as policy:
         policy.write('training_duration = "7m"\n')
     federation.start_nodes()
     previous_roster = federation.roster
@@ -31,4 +29,4 @@ def check_audit(federation, is_control):
     )
 
 
-run_scenario(check_audit)
+run_on_federation(Federation, check_audit)

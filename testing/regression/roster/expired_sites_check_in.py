@@ -5,10 +5,12 @@ The certificates of 5 of 13 sites expire while training is paused, and a round o
 --control restarts those 5 sites at their expiry, which closes their connections.
 """
 
-import sys
+import json
+import re
+import time
 
-sys.dont_write_bytecode = True
-from federation import *
+from federation import Federation, build_toml, map_parallel
+from harness.scenario import require_condition, run_on_federation, wait_until
 
 LIFETIME_S = 210
 EXPIRING_IDS = [f"north-site-{index}" for index in range(8, 13)]
@@ -30,13 +32,13 @@ def check_expiry(federation, is_control):
     require_condition(federation.try_sign_roster("--replace", *requests).returncode == 0, "roster sign failed")
     federation.install_roster(EXPIRING_IDS[0])
     federation.separate_roster_files()
-    for node_id in federation.list_node_ids("keyholder-*") + ["national-0", "north-replica-0"]:
+    for node_id in federation.list_nodes("keyholder-*") + ["national-0", "north-replica-0"]:
         federation.start_process(node_id)
     federation.start_process(*VALID_IDS)
     federation.start_process(*EXPIRING_IDS)
 
     def count_connected_sites():
-        status = json.loads(federation.get_status("--json").stdout.splitlines()[-1])
+        status = json.loads(federation.run_status("--json").stdout.splitlines()[-1])
         return status["groups"][1]["connected_children"]
 
     require_condition(
@@ -52,7 +54,7 @@ def check_expiry(federation, is_control):
         federation.start_process(*EXPIRING_IDS)
     time.sleep(60)
     connected_count = count_connected_sites()
-    federation.run_checked("resume", federation.get_directory("operator"))
+    federation.run_checked("resume", federation.get_node_directory("operator"))
     outcome_pattern = re.compile(r"round 1\b.*(refused|saved).*")
     require_condition(
         wait_until(lambda: outcome_pattern.search(federation.read_log("national-0")), 180),
@@ -66,4 +68,4 @@ def check_expiry(federation, is_control):
     )
 
 
-run_scenario(check_expiry)
+run_on_federation(Federation, check_expiry)

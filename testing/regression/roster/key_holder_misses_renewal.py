@@ -4,10 +4,10 @@
 The renewal follows enrolment.md, including the deletion of the old keys. --control keeps the old keys.
 """
 
-import sys
+import time
 
-sys.dont_write_bytecode = True
-from federation import *
+from federation import Federation, build_toml, map_parallel
+from harness.scenario import require_condition, run_on_federation
 
 STOPPED_IDS = ["keyholder-0", "keyholder-1"]
 
@@ -17,13 +17,13 @@ def check_rejoin(federation, is_control):
     federation.start_nodes()
     require_condition(federation.wait_for_versions(timeout_s=180), "no version before the renewal")
     federation.stop_processes(*STOPPED_IDS)
-    national_ids = federation.list_node_ids("national-*")
+    national_ids = federation.list_nodes("national-*")
     federation.change_roster("--replace", *map_parallel(federation.renew_keys, national_ids))
     require_condition(federation.wait_for_versions(3), "no version after the renewal")
     federation.install_roster(*national_ids)
     for node_id in [] if is_control else national_ids:
-        (federation.get_directory(node_id) / "tls.key").unlink()
-        (federation.get_directory(node_id) / "signing.key").unlink()
+        (federation.get_node_directory(node_id) / "tls.key").unlink()
+        (federation.get_node_directory(node_id) / "signing.key").unlink()
     for node_id in STOPPED_IDS:
         federation.start_process(node_id)
     time.sleep(20)
@@ -31,11 +31,11 @@ def check_rejoin(federation, is_control):
     federation.stop_processes("keyholder-6")
     if federation.wait_for_versions(timeout_s=150):
         return True, "versions are served with 6 running key holders"
-    print(federation.get_status().stdout)
+    print(federation.run_status().stdout)
     return (
         False,
         f"no version for 150 s with 6 running key holders; {STOPPED_IDS} never got roster 2",
     )
 
 
-run_scenario(check_rejoin)
+run_on_federation(Federation, check_rejoin)

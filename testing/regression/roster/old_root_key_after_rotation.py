@@ -6,10 +6,10 @@ A roster 3 under the old key is then copied to the configured roster file, and t
 --control omits the restart.
 """
 
-import sys
+import shutil
 
-sys.dont_write_bytecode = True
-from federation import *
+from federation import Federation, build_toml
+from harness.scenario import require_condition, run_on_federation, send_request
 
 REVOKED_ID = "north-site-8"
 
@@ -32,9 +32,8 @@ def check_rotation(federation, is_control):
         federation.stop_processes(*federation.processes)
         federation.start_nodes()
     lists_revoked_site = federation.wait_for_versions(2, 40 if is_control else 180, site_count=9)
-    try:
-        served_roster = OPENER.open(f"{federation.get_url('national-0')}/v1/roster", timeout=20).read()
-    except OSError:
+    status, served_roster, _ = send_request(federation.get_port("national-0"), "/v1/roster", 20)
+    if status != 200:
         return True, "national-0 refused to start with the roster under the old key"
     if served_roster != old_key_roster.read_bytes():
         return True, "national-0 kept roster 2"
@@ -46,4 +45,4 @@ def check_rotation(federation, is_control):
     )
 
 
-run_scenario(check_rotation, 900)
+run_on_federation(Federation, check_rotation, 900)

@@ -6,10 +6,10 @@ The renewal must take effect without a further command.
 --control omits the restart. libfaketime only backdates 'enrol renew --days 1', to get a short lifetime.
 """
 
-import sys
+import time
 
-sys.dont_write_bytecode = True
-from federation import *
+from federation import Federation, build_toml
+from harness.scenario import log_message, require_condition, run_on_federation, wait_until
 
 REPLICA_ID = "north-replica-0"
 LIFETIME_S = 150
@@ -42,10 +42,10 @@ def check_renewal(federation, is_control):
     log_message(f"roster publish exits with {result.returncode}: {result.stdout.splitlines()[-1]}")
     if federation.wait_for_versions(1, deadline - time.monotonic()):
         return True, f"a version was served {TIMEOUT_S - deadline + time.monotonic():.0f} s after the renewal"
-    print(federation.get_status().stdout)
+    print(federation.run_status().stdout)
     return False, (
         f"{TIMEOUT_S} s after publish (deadline {DEADLINE_S} s), roster 3 is not in effect and no version is served"
     )
 
 
-run_scenario(check_renewal, 900)
+run_on_federation(Federation, check_renewal, 900)

@@ -6,17 +6,18 @@ after each deletes every keys-N but the highest. With --delete-key-files it inst
 previous keys, wherever they are. --control deletes nothing.
 """
 
+import shutil
 import sys
 
-sys.dont_write_bytecode = True
-from federation import *
+from federation import Federation, build_toml
+from harness.scenario import require_condition, run_on_federation, wait_until
 
 NODE_ID = "keyholder-0"
 
 
 def check_cleanup(federation, is_control):
     federation.initialize_nodes(build_toml())
-    directory = previous_directory = federation.get_directory(NODE_ID)
+    directory = previous_directory = federation.get_node_directory(NODE_ID)
     names = []
     for _ in range(2 if "--delete-key-files" in sys.argv else 3):
         request = federation.renew_keys(NODE_ID)
@@ -43,4 +44,4 @@ def check_cleanup(federation, is_control):
     )
 
 
-run_scenario(check_cleanup)
+run_on_federation(Federation, check_cleanup)

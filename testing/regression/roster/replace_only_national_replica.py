@@ -4,10 +4,11 @@
 The only national replica is lost with its keys and its disk, after a revocation. --control keeps it running.
 """
 
-import sys
+import shutil
+import signal
 
-sys.dont_write_bytecode = True
-from federation import *
+from federation import Federation, build_toml
+from harness.scenario import require_condition, run_on_federation
 
 
 def check_replacement(federation, is_control):
@@ -19,7 +20,7 @@ def check_replacement(federation, is_control):
     require_condition(federation.wait_for_versions(1, 120, site_count=8), "no version after the revocation")
     if not is_control:
         federation.stop_processes("national-0", signal_number=signal.SIGKILL)
-        shutil.rmtree(federation.get_directory("national-0"))
+        shutil.rmtree(federation.get_node_directory("national-0"))
         request = federation.request_enrolment("national-0", "national-0", "national", "--address", "127.0.0.1:9810")
         require_condition(federation.try_sign_roster("--replace", request, "--emergency").returncode == 0, "no roster")
         federation.install_roster("national-0")
@@ -33,4 +34,4 @@ def check_replacement(federation, is_control):
     return audit.returncode == 0, f"versions are served; the audit exited with {audit.returncode}"
 
 
-run_scenario(check_replacement)
+run_on_federation(Federation, check_replacement)

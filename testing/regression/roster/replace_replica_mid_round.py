@@ -5,10 +5,11 @@ The new machine keeps the old address, and the operator has the dashboard open.
 --control does not start the new machine during the round.
 """
 
-import sys
+import re
+import time
 
-sys.dont_write_bytecode = True
-from federation import *
+from federation import Federation, build_toml, map_parallel
+from harness.scenario import require_condition, run_on_federation, send_request, wait_until
 
 SLOW_SITE_ID = "north-site-8"
 REPLICA_ID = "north-replica-2"
@@ -25,7 +26,7 @@ def check_replacement(federation, is_control):
         )
     )
     # One slow hospital keeps the round open for 130 s after the other 8 have delivered.
-    with open(federation.get_directory(SLOW_SITE_ID) / "policy.toml", "a") as policy:
+    with open(federation.get_node_directory(SLOW_SITE_ID) / "policy.toml", "a") as policy:
         policy.write('training_duration = "130s"\n')
     federation.start_nodes(separate_site_ids=[SLOW_SITE_ID])
     require_condition(wait_until(lambda: federation.get_latest()["version"] == 0, 150), "version 0 is not served")
@@ -36,7 +37,7 @@ def check_replacement(federation, is_control):
     require_condition(federation.try_sign_roster("--replace", request).returncode == 0, "roster sign failed")
     federation.stop_processes(REPLICA_ID)
     time.sleep(10)
-    federation.run_checked("resume", federation.get_directory("operator"))
+    federation.run_checked("resume", federation.get_node_directory("operator"))
     require_condition(
         wait_until(lambda: federation.count_releases("north-site-0") == 1, 90),
         "no release in round 1",
@@ -53,14 +54,15 @@ def check_replacement(federation, is_control):
     refusal_pattern = re.compile(r"round 1\b.*refused.*")
 
     def poll_round_end():
-        OPENER.open(f"{federation.get_url('national-0')}/dashboard/state.json", timeout=60).read()
+        status = send_request(federation.get_port("national-0"), "/dashboard/state.json", 60)[0]
+        require_condition(status == 200, f"the dashboard answered {status}")
         return federation.get_latest()["version"] == 1 or refusal_pattern.search(federation.read_log("national-0"))
 
     require_condition(wait_until(poll_round_end, 200), "round 1 did not end")
     latest = federation.get_latest()
     if latest["version"] == 1:
         return True, f"round 1 was saved with {latest['site_count']} sites"
-    paid_count = sum(map_parallel(federation.count_releases, federation.list_node_ids("*-site-*")))
+    paid_count = sum(map_parallel(federation.count_releases, federation.list_nodes("*-site-*")))
     refusal = refusal_pattern.search(federation.read_log("national-0"))
     return (
         False,
@@ -68,4 +70,4 @@ def check_replacement(federation, is_control):
     )
 
 
-run_scenario(check_replacement, 900)
+run_on_federation(Federation, check_replacement, 900)

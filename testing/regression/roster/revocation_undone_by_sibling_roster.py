@@ -5,10 +5,8 @@ Two rosters of version 2 are signed: a draft that changes nothing, and the publi
 Roster 3 is then signed --from the draft. --control signs it from the published roster.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
-from federation import *
+from federation import Federation, build_toml
+from harness.scenario import log_message, require_condition, run_on_federation
 
 REVOKED_ID = "north-site-8"
 
@@ -36,4 +34,4 @@ def check_revocation(federation, is_control):
     )
 
 
-run_scenario(check_revocation)
+run_on_federation(Federation, check_revocation)

@@ -4,10 +4,10 @@
 Roster 2 revokes national-1, and roster 3 national-2. --control revokes both in one roster.
 """
 
-import sys
+import time
 
-sys.dont_write_bytecode = True
-from federation import *
+from federation import Federation, build_toml
+from harness.scenario import log_message, require_condition, run_on_federation
 
 
 def check_revocations(federation, is_control):
@@ -44,4 +44,4 @@ def check_revocations(federation, is_control):
     )
 
 
-run_scenario(check_revocations, 900)
+run_on_federation(Federation, check_revocations, 900)

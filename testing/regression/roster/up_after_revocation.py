@@ -4,10 +4,10 @@
 Roster 2 revokes one site, and is installed as enrolment.md advises. --control removes that site instead.
 """
 
-import sys
+import time
 
-sys.dont_write_bytecode = True
-from federation import *
+from federation import Federation, build_toml
+from harness.scenario import require_condition, run_on_federation, wait_until
 
 
 def check_restart(federation, is_control):
@@ -31,4 +31,4 @@ def check_restart(federation, is_control):
     return federation.wait_for_versions(1, 120), "up started again"
 
 
-run_scenario(check_restart, 900)
+run_on_federation(Federation, check_restart, 900)

@@ -4,10 +4,10 @@
 The script publishes the revocation of the national leader, and then restarts a follower. --control revokes a site in the same way.
 """
 
-import sys
+import json
 
-sys.dont_write_bytecode = True
-from federation import *
+from federation import Federation, build_toml
+from harness.scenario import require_condition, run_on_federation, wait_until
 
 TIMEOUT_S = 150
 
@@ -16,10 +16,10 @@ def check_revocation(federation, is_control):
     federation.initialize_nodes(build_toml(regions=(("north", 1, 9),), national_replicas=3, period="8s"))
     federation.start_nodes()
     require_condition(federation.wait_for_versions(1, 240), "no version before the revocation")
-    status = json.loads(federation.get_status("--json").stdout.splitlines()[-1])
+    status = json.loads(federation.run_status("--json").stdout.splitlines()[-1])
     leader_id = status["groups"][0]["leader"]
     require_condition(leader_id, "no national leader")
-    follower_id = next(node_id for node_id in federation.list_node_ids("national-*") if node_id != leader_id)
+    follower_id = next(node_id for node_id in federation.list_nodes("national-*") if node_id != leader_id)
     revoked_id = "north-site-8" if is_control else leader_id
     federation.change_roster("--revoke", revoked_id)
     federation.install_roster(follower_id)
@@ -38,4 +38,4 @@ def check_revocation(federation, is_control):
     )
 
 
-run_scenario(check_revocation, 900)
+run_on_federation(Federation, check_revocation, 900)

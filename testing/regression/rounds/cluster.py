@@ -1,7 +1,6 @@
-"""Runs Nareva nodes as separate processes in private network and mount namespaces. Requires root."""
+"""Runs Nareva nodes as processes whose disks and links can fail. Requires root."""
 
 import datetime
-import http.client
 import json
 import os
 import re
@@ -9,58 +8,18 @@ import shutil
 import signal
 import struct
 import subprocess
-import sys
-import tempfile
-import time
-import traceback
 from pathlib import Path
 
-from plan import state_plan
+from harness.plan import state_plan
+from harness.scenario import CLEANUP, require_condition, send_request, wait_until
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
-JAVA_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=4 -XX:-UsePerfData"
 SMALL_MODEL = "dimension = 4096"
 HEALTHY, HANG_WRITES, HANG_FSYNCS, FAIL_INODE_READS, DELAY_WRITES = range(5)
 
 
-class HarnessError(Exception):
-    pass
-
-
 def run_shell(command):
     subprocess.run(command, shell=True, check=True)
-
-
-def print_note(text):
-    print(time.strftime("%H:%M:%S", time.gmtime()), text, flush=True)
-
-
-def wait_until(condition, timeout_s, interval_s=0.05):
-    """Returns the first truthy result of `condition`, or None after `timeout_s`."""
-    deadline = time.monotonic() + timeout_s
-    while time.monotonic() < deadline:
-        if result := condition():
-            return result
-        time.sleep(interval_s)
-    return None
-
-
-def require_value(value, description):
-    if not value:
-        raise HarnessError(f"precondition failed: {description}")
-    return value
-
-
-def get_http(port, path, timeout_s=5):
-    connection = http.client.HTTPConnection("127.0.0.1", port, timeout=timeout_s)
-    try:
-        connection.request("GET", path)
-        response = connection.getresponse()
-        return response.status, response.read()
-    except (OSError, http.client.HTTPException):
-        return 0, b""
-    finally:
-        connection.close()
 
 
 class Node:
@@ -123,7 +82,7 @@ class Node:
         return self.log_path.read_text(errors="replace")
 
     def is_ready(self):
-        return get_http(self.metrics_port, "/readyz", 3)[0] == 200
+        return send_request(self.metrics_port, "/readyz", 3)[0] == 200
 
     def set_disk_fault(self, mode, parameter=0):
         with open(self.control_path, "r+b") as file:
@@ -147,7 +106,8 @@ class Cluster:
         self.nareva, self.work_directory = product / "bin" / "nareva", work_directory
         self.root = work_directory / "federation"
         self.nodes, self.mounts, self.fault_library, self.has_qdisc = {}, [], None, False
-        self.environment = dict(os.environ, NAREVA_JAVA_OPTS=f"{JAVA_OPTIONS} -Djava.io.tmpdir={work_directory}")
+        self.environment = dict(os.environ)
+        CLEANUP.callback(self.close)
 
     def initialize(
         self,
@@ -170,7 +130,7 @@ class Cluster:
             text += f'[[regions]]\nid = "{region_id}"\nreplicas = {replica_count}\nsites = {site_count}\n'
         (self.work_directory / "federation.toml").write_text(state_plan(text))
         result = self.run_command("init", self.work_directory / "federation.toml", self.root)
-        require_value(result.returncode == 0, result.stdout)
+        require_condition(result.returncode == 0, result.stdout)
         if uses_disk_faults:
             self.fault_library = self.work_directory / "disk_faults.so"
             run_shell(
@@ -242,7 +202,7 @@ class Cluster:
             events = self.find_events(name_prefix, pattern)
             return events if len(events) >= count else None
 
-        return wait_until(find_enough, timeout_s)
+        return wait_until(find_enough, timeout_s, 0.05)
 
     def wait_for_outcome(self, round_number, timeout_s):
         events = self.wait_for_events(
@@ -258,7 +218,7 @@ class Cluster:
 
     def get_version(self, name):
         for node in self.list_replicas("national"):
-            status, body = get_http(node.ports["http"], f"/v1/models/{name}")
+            status, body, _ = send_request(node.ports["http"], f"/v1/models/{name}", 5)
             if status == 200:
                 return json.loads(body)
         return None
@@ -268,7 +228,9 @@ class Cluster:
         events = self.find_events("national", rf"round {round_number}: saved version (\d+)")
         if not events:
             return set()
-        version = require_value(wait_until(lambda: self.get_version(events[0][2]), 30), "the saved version is served")
+        version = require_condition(
+            wait_until(lambda: self.get_version(events[0][2]), 30), "the saved version is served"
+        )
         return {entry["site"] for entry in version["contributions"]}
 
     def limit_uplink(self, node, rate, queue_packet_count=50, condition=""):
@@ -307,42 +269,3 @@ class Cluster:
             node.kill()
         for mount in self.mounts:
             subprocess.run(["umount", "-l", mount])
-
-
-def run_scenario(scenario, timeout_s):
-    """Calls scenario(cluster, is_control), which returns (promise holds, summary), and exits with 0, 1 or 2.
-
-    If LOG_DIRECTORY is set, the nodes' logs are copied there.
-    """
-    if not os.environ.get("NAREVA_TEST_NAMESPACE"):
-        os.execvpe(
-            "unshare",
-            ["unshare", "-n", "-m", sys.executable, "-B", *sys.argv],
-            dict(os.environ, NAREVA_TEST_NAMESPACE="1"),
-        )
-
-    def raise_timeout(*_):
-        raise HarnessError(f"terminated, or timeout_s={timeout_s} exceeded")
-
-    signal.signal(signal.SIGALRM, raise_timeout)
-    signal.signal(signal.SIGTERM, raise_timeout)
-    signal.alarm(timeout_s)
-    work_directory = Path(tempfile.mkdtemp(prefix="nareva-rounds-")).resolve()
-    cluster = Cluster(Path(sys.argv[1]).resolve(), work_directory)
-    try:
-        run_shell("ip link set lo up")
-        holds, summary = scenario(cluster, "--control" in sys.argv)
-        exit_status, summary = (0, f"HOLDS: {summary}") if holds else (1, f"BROKEN: {summary}")
-    except Exception as error:
-        traceback.print_exc()
-        exit_status, summary = 2, f"HARNESS FAILED: {error}"
-    finally:
-        signal.alarm(0)
-        cluster.close()
-        if log_directory := os.environ.get("LOG_DIRECTORY"):
-            os.makedirs(log_directory, exist_ok=True)
-            for path in work_directory.glob("*.log"):
-                shutil.copy(path, log_directory)
-        shutil.rmtree(work_directory, ignore_errors=True)
-    print(summary)
-    sys.exit(exit_status)

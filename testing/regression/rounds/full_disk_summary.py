@@ -5,7 +5,8 @@ Usage: PRODUCT [--control]. --control leaves 40 MiB.
 
 import time
 
-from cluster import print_note, require_value, run_scenario
+from cluster import Cluster
+from harness.scenario import log_message, require_condition, run_on_federation
 
 
 def run_test(cluster, is_control):
@@ -17,29 +18,29 @@ def run_test(cluster, is_control):
     for node in cluster.list_replicas("a"):
         node.mount_tmpfs(256)
     cluster.start_nodes()
-    require_value(cluster.wait_for_events("national", r"round \d+: saved version", 200), "a version")
+    require_condition(cluster.wait_for_events("national", r"round \d+: saved version", 200), "a version")
     # The pause is the idle time that the default period has: the region finishes copying the version's files.
-    require_value(cluster.run_command("pause", cluster.root).returncode == 0, "pause")
+    require_condition(cluster.run_command("pause", cluster.root).returncode == 0, "pause")
     round_number = int(cluster.find_events("national", r"round (\d+): opened")[-1][2]) + 1
-    require_value(cluster.wait_for_outcome(round_number - 1, 70), "the round in progress ends")
+    require_condition(cluster.wait_for_outcome(round_number - 1, 70), "the round in progress ends")
     time.sleep(25)
-    require_value(cluster.run_command("resume", cluster.root).returncode == 0, "resume")
-    require_value(cluster.wait_for_events("a-replica", f"round {round_number}: opened", 40), "the round opens")
+    require_condition(cluster.run_command("resume", cluster.root).returncode == 0, "resume")
+    require_condition(cluster.wait_for_events("a-replica", f"round {round_number}: opened", 40), "the round opens")
     leader = cluster.find_leader("a")
     free_size = (40 if is_control else 4) << 20
     leader.fill_disk(free_size)
-    require_value(
+    require_condition(
         not cluster.find_events("a-replica", f"round {round_number}: sealed"),
         "the disk fills before the seal",
     )
-    print_note(f"{leader.name} has {free_size} bytes free in round {round_number}")
+    log_message(f"{leader.name} has {free_size} bytes free in round {round_number}")
     outcome = cluster.wait_for_outcome(round_number, 30)
     if not outcome:
         print(
             cluster.get_status_text(),
             f"{leader.name} answers /readyz with 200: {leader.is_ready()}",
         )
-        outcome = require_value(cluster.wait_for_outcome(round_number, 70), "the round ends")
+        outcome = require_condition(cluster.wait_for_outcome(round_number, 70), "the round ends")
     lost_ids = cluster.list_receipt_holders(round_number) - cluster.list_included_sites(round_number)
     failure_count = leader.read_log().count("DeliverSummary failed")
     return (
@@ -48,4 +49,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_scenario(run_test, 500)
+run_on_federation(Cluster, run_test, 500)

@@ -7,7 +7,8 @@
 import sys
 import time
 
-from cluster import HANG_FSYNCS, HANG_WRITES, print_note, require_value, run_scenario, wait_until
+from cluster import HANG_FSYNCS, HANG_WRITES, Cluster
+from harness.scenario import log_message, require_condition, run_on_federation, wait_until
 
 
 def count_partial_uploads(node):
@@ -24,22 +25,22 @@ def run_test(cluster, is_control):
     cluster.limit_uplink(cluster.nodes["a-site-0"], "12mbit", 100)
     cluster.start_nodes()
     round_number = 1 + int(
-        require_value(cluster.wait_for_events("national", r"round (\d+): saved version", 200), "a version")[0][2]
+        require_condition(cluster.wait_for_events("national", r"round (\d+): saved version", 200), "a version")[0][2]
     )
-    require_value(
+    require_condition(
         cluster.wait_for_events("a-site", f"round {round_number}: spend recorded", 60, 5),
         "5 sites pay",
     )
     leader = cluster.find_leader("a")
     is_follower = "--follower" in sys.argv
     candidates = [node for node in cluster.list_replicas("a") if (node is not leader) == is_follower]
-    target = require_value(
+    target = require_condition(
         wait_until(lambda: [node for node in candidates if count_partial_uploads(node) >= 5], 20, 0.01),
         "5 uploads are in progress",
     )[0]
     target.set_disk_fault(HANG_FSYNCS if is_control else HANG_WRITES)
     start_time = time.time()
-    print_note(f"the disk of {target.name} hangs in round {round_number}; the leader is {leader.name}")
+    log_message(f"the disk of {target.name} hangs in round {round_number}; the leader is {leader.name}")
     outcome = cluster.wait_for_outcome(round_number, 30)
     if not outcome:
         print(cluster.get_status_text())
@@ -52,4 +53,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_scenario(run_test, 450)
+run_on_federation(Cluster, run_test, 450)

@@ -6,7 +6,8 @@
 import sys
 import time
 
-from cluster import HANG_WRITES, print_note, require_value, run_scenario, wait_until
+from cluster import HANG_WRITES, Cluster
+from harness.scenario import log_message, require_condition, run_on_federation, wait_until
 
 
 def run_test(cluster, is_control):
@@ -25,11 +26,11 @@ def run_test(cluster, is_control):
         elif not is_control:
             node.fault_path = node.log_path
     cluster.start_nodes()
-    require_value(cluster.wait_for_events("national", r"round \d+: saved version 2", 200), "version 2")
+    require_condition(cluster.wait_for_events("national", r"round \d+: saved version 2", 200), "version 2")
     time.sleep(1)
     leader = cluster.find_leader(group_id)
     leader.set_disk_fault(HANG_WRITES)
-    print_note(f"writes of {leader.name} under {leader.fault_path.name} block")
+    log_message(f"writes of {leader.name} under {leader.fault_path.name} block")
     start_time = time.time()
     has_progress = wait_until(lambda: (cluster.get_version("latest") or {}).get("version", 0) >= 4, 110, 1)
     elapsed_s = time.time() - start_time
@@ -44,4 +45,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_scenario(run_test, 400)
+run_on_federation(Cluster, run_test, 400)

@@ -5,7 +5,8 @@ Each kill waits until all 3 replicas are ready. --control kills a follower at th
 
 import time
 
-from cluster import print_note, require_value, run_scenario, wait_until
+from cluster import Cluster
+from harness.scenario import log_message, require_condition, run_on_federation, wait_until
 
 PERIOD_S, DEADLINE_S, GRACE_S, RECOVERY_S, KILL_INTERVAL_S = 50, 20, 5, 30, 20
 LIMIT_S = 2 * PERIOD_S + DEADLINE_S + GRACE_S + RECOVERY_S
@@ -19,24 +20,24 @@ def run_test(cluster, is_control):
     )
     cluster.start_nodes()
     replicas = cluster.list_replicas("national")
-    require_value(cluster.wait_for_events("a-site", "started in region", 120, 8), "the sites start")
-    require_value(
+    require_condition(cluster.wait_for_events("a-site", "started in region", 120, 8), "the sites start")
+    require_condition(
         wait_until(
             lambda: cluster.find_leader("a") and cluster.run_command("resume", cluster.root).returncode == 0,
             120,
         ),
         "resume",
     )
-    require_value(cluster.wait_for_events("national", r"round \d+: saved version 1", 100), "version 1")
+    require_condition(cluster.wait_for_events("national", r"round \d+: saved version 1", 100), "version 1")
     start_time, kill_count = time.time(), 0
     while time.time() - start_time < LIMIT_S + 60:
-        require_value(
+        require_condition(
             wait_until(lambda: all(node.is_ready() for node in replicas), 60),
             "all replicas are ready",
         )
         leader = cluster.find_leader("national")
         target = next(node for node in replicas if (node is leader) != is_control)
-        print_note(f"restarting {target.name}; the leader is {leader.name}")
+        log_message(f"restarting {target.name}; the leader is {leader.name}")
         target.kill()
         target.start()
         kill_count += 1
@@ -50,4 +51,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_scenario(run_test, 600)
+run_on_federation(Cluster, run_test, 600)

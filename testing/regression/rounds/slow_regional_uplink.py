@@ -6,7 +6,8 @@
 import sys
 import time
 
-from cluster import print_note, require_value, run_scenario
+from cluster import Cluster
+from harness.scenario import log_message, require_condition, run_on_federation
 
 
 def run_test(cluster, is_control):
@@ -19,15 +20,15 @@ def run_test(cluster, is_control):
     )
     cluster.start_nodes()
     round_number = 1 + int(
-        require_value(cluster.wait_for_events("national", r"round (\d+): saved version", 200), "a version")[0][2]
+        require_condition(cluster.wait_for_events("national", r"round (\d+): saved version", 200), "a version")[0][2]
     )
     for node in cluster.list_replicas("a"):
         cluster.limit_uplink(node, rate, condition="tcp dport 7400-7408")
     start_time = time.time()
-    outcome = require_value(cluster.wait_for_outcome(round_number, 200), "the round ends")
+    outcome = require_condition(cluster.wait_for_outcome(round_number, 200), "the round ends")
     step_downs = [event for event in cluster.find_events("a-replica", "(stepping down.*)") if event[0] > start_time]
     for event in step_downs[:4]:
-        print_note(f"after {event[0] - start_time:.0f} s: {event[1]} {event[2]}")
+        log_message(f"after {event[0] - start_time:.0f} s: {event[1]} {event[2]}")
     lost_ids = cluster.list_receipt_holders(round_number) - cluster.list_included_sites(round_number)
     return not lost_ids and not step_downs, (
         f"{len(lost_ids)} receipts lost; {len(step_downs)} leadership transfers; "
@@ -35,4 +36,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_scenario(run_test, 500)
+run_on_federation(Cluster, run_test, 500)

@@ -3,7 +3,8 @@
 Usage: PRODUCT [--control]. --control keeps the link and sets site_timeout, which replaces the default of 3.25 s.
 """
 
-from cluster import print_note, require_value, run_scenario
+from cluster import Cluster
+from harness.scenario import log_message, require_condition, run_on_federation
 
 SLOW_SITE_ID = "a-site-9"
 
@@ -20,17 +21,17 @@ def run_test(cluster, is_control):
         cluster.set_training_duration(f"a-site-{index}", "4s")
     cluster.start_nodes()
     first_round = int(
-        require_value(
+        require_condition(
             cluster.wait_for_events(SLOW_SITE_ID, r"round (\d+): spend recorded", 200),
             "the slow site pays",
         )[0][2]
     )
     paid_count = included_count = 0
     for round_number in range(first_round, first_round + 3):
-        outcome = require_value(cluster.wait_for_outcome(round_number, 150), f"round {round_number} ends")
+        outcome = require_condition(cluster.wait_for_outcome(round_number, 150), f"round {round_number} ends")
         paid_count += SLOW_SITE_ID in cluster.list_paying_sites(round_number)
         included_count += SLOW_SITE_ID in cluster.list_included_sites(round_number)
-        print_note(f"round {round_number}: {outcome}")
+        log_message(f"round {round_number}: {outcome}")
     print(*cluster.nodes[SLOW_SITE_ID].read_log().splitlines()[-6:], sep="\n")
     return (
         included_count == paid_count,
@@ -38,4 +39,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_scenario(run_test, 600)
+run_on_federation(Cluster, run_test, 600)

@@ -3,7 +3,8 @@
 Usage: PRODUCT [--control]. --control overwrites the same file with zeros instead, which the leader repairs.
 """
 
-from cluster import FAIL_INODE_READS, print_note, require_value, run_scenario
+from cluster import FAIL_INODE_READS, Cluster
+from harness.scenario import log_message, require_condition, run_on_federation
 
 
 def run_test(cluster, is_control):
@@ -12,12 +13,12 @@ def run_test(cluster, is_control):
         cluster.set_training_duration(f"a-site-{index}", "3s" if index < 5 else "9s")
     cluster.start_nodes()
     round_number = 1 + int(
-        require_value(cluster.wait_for_events("national", r"round (\d+): saved version", 200), "a version")[0][2]
+        require_condition(cluster.wait_for_events("national", r"round (\d+): saved version", 200), "a version")[0][2]
     )
-    require_value(cluster.wait_for_events("a-replica", f"round {round_number}: opened", 30), "the round opens")
+    require_condition(cluster.wait_for_events("a-replica", f"round {round_number}: opened", 30), "the round opens")
     leader = cluster.find_leader("a")
     old_files = set(leader.data_directory.glob("payloads/*"))
-    require_value(
+    require_condition(
         cluster.wait_for_events("a-site", f"round {round_number}: release delivered", 40, 5),
         "5 receipts",
     )
@@ -32,7 +33,7 @@ def run_test(cluster, is_control):
     holders = [
         node.name for node in cluster.list_replicas("a") if (node.data_directory / "payloads" / payload.name).exists()
     ]
-    print_note(f"damaged {payload.name} on {leader.name}; copies: {holders}")
+    log_message(f"damaged {payload.name} on {leader.name}; copies: {holders}")
     outcome = cluster.wait_for_outcome(round_number, 30)
     if not outcome:
         print(cluster.get_status_text())
@@ -45,4 +46,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_scenario(run_test, 400)
+run_on_federation(Cluster, run_test, 400)

@@ -8,12 +8,10 @@ site must deliver no fifth release. In the control, epsilon stays 3.
 
 import re
 import shutil
-import signal
-import sys
 import time
 
-sys.dont_write_bytecode = True
-from harness import Federation, require, run_main, wait_until
+from federation import Federation
+from harness.scenario import require_condition, run_scenario, wait_until
 
 SITE_ID = "north-site-8"
 ROUND_COUNT = 4
@@ -40,8 +38,8 @@ sites = 8
 """
 
 
-def run_scenario(product, work_directory, is_control):
-    federation = Federation(product, work_directory, TOML)
+def run_test(arguments, work_directory):
+    federation = Federation(arguments.product, work_directory, TOML)
     other_ids = [site_id for site_id in federation.list_nodes("*-site-*") if site_id != SITE_ID]
 
     def count_deliveries():
@@ -49,30 +47,30 @@ def run_scenario(product, work_directory, is_control):
 
     federation.start_servers()
     federation.start_process(SITE_ID, *other_ids)
-    require(wait_until(lambda: count_deliveries() == ROUND_COUNT, 200), "the site did not spend its cap")
+    require_condition(wait_until(lambda: count_deliveries() == ROUND_COUNT, 200), "the site did not spend its cap")
     time.sleep(10)
     for node_id in (SITE_ID, "national-0", "north-replica-0"):
-        federation.stop_process(node_id, signal.SIGKILL)
-        shutil.rmtree(federation.get_node(node_id) / "data")
+        federation.kill_processes(node_id)
+        shutil.rmtree(federation.get_node_directory(node_id) / "data")
     for site_id in other_ids:
         federation.update_policy(site_id, epsilon=20, planned_rounds=50)
-    federation.update_policy(SITE_ID, epsilon=3 if is_control else 1.2)
+    federation.update_policy(SITE_ID, epsilon=3 if arguments.control else 1.2)
     for node_id in ("national-0", "north-replica-0", SITE_ID):
         federation.start_process(node_id)
-    require(wait_until(lambda: "doubt" in federation.read_log(SITE_ID), 150), "the site raised no doubt")
-    print(federation.run_checked("ledger", federation.get_node(SITE_ID), "--accept-max-spend"))
-    federation.stop_process(SITE_ID)
+    require_condition(wait_until(lambda: "doubt" in federation.read_log(SITE_ID), 150), "the site raised no doubt")
+    print(federation.run_checked("ledger", federation.get_node_directory(SITE_ID), "--accept-max-spend"))
+    federation.stop_processes(SITE_ID)
     federation.update_policy(SITE_ID, epsilon=3)
-    federation.wait_for_version(1)
+    federation.require_version(1)
     expected_number = federation.get_latest_number() + 4
     federation.start_process(SITE_ID, *other_ids)
-    require(
+    require_condition(
         wait_until(lambda: federation.read_log(SITE_ID).count(f"{other_ids[-1]} - started") == 2, 120),
         "no start",
     )
     time.sleep(5)
     federation.run_checked("resume", federation.directory)
-    federation.wait_for_version(expected_number)
+    federation.require_version(expected_number)
     return (
         count_deliveries() <= ROUND_COUNT,
         (
@@ -82,4 +80,4 @@ def run_scenario(product, work_directory, is_control):
     )
 
 
-run_main(run_scenario)
+run_scenario(run_test)

@@ -6,11 +6,10 @@ so its region can no longer deliver 8 releases. From 35 s after that, the other 
 In the control, the records file of south-site-7 is deleted instead.
 """
 
-import sys
 import time
 
-sys.dont_write_bytecode = True
-from harness import Federation, require, run_main, wait_until
+from federation import Federation
+from harness.scenario import require_condition, run_scenario, wait_until
 
 OBSERVED_ID = "south-site-0"
 OBSERVED_VERSION_COUNT = 5
@@ -24,7 +23,7 @@ def write_tensor_file(file, metadata):
     file.write_bytes(len(header).to_bytes(8, "little") + header + bytes(4 * DIMENSION))
 
 
-def run_scenario(product, work_directory, is_control):
+def run_test(arguments, work_directory):
     trainer_directory = work_directory / "trainer"
     trainer_directory.mkdir()
     write_tensor_file(work_directory / "initial.safetensors", "")
@@ -37,7 +36,7 @@ def run_scenario(product, work_directory, is_control):
         sites = ", ".join(f'{{ csv = "{region}-{index}.csv" }}' for index in range(8))
         regions += f'[[regions]]\nid = "{region}"\nreplicas = 1\nsites = [{sites}]\n'
     federation = Federation(
-        product,
+        arguments.product,
         work_directory,
         """name = "test"
 [model]
@@ -64,18 +63,18 @@ replicas = 1
         federation.update_policy(site_id, training_duration="4s", trust_trainer_clipping=True)
     federation.start_servers()
     federation.start_process(*site_ids)
-    federation.wait_for_version(1, 240)
-    require(
+    federation.require_version(1, 240)
+    require_condition(
         wait_until(lambda: federation.get_version("latest")["site_count"] == 16, 60),
         "no version has 16 sites",
     )
-    if is_control:
+    if arguments.control:
         (work_directory / "south-7.csv").unlink()
     else:
         (trainer_directory / "south-site-7.fail").touch()
     time.sleep(35)
     first_number = federation.get_latest_number() + 1
-    federation.wait_for_version(first_number + OBSERVED_VERSION_COUNT)
+    federation.require_version(first_number + OBSERVED_VERSION_COUNT)
     versions = [federation.get_version(first_number + offset) for offset in range(OBSERVED_VERSION_COUNT + 1)]
     listed_count = sum(
         contribution["site"] == OBSERVED_ID for version in versions[1:] for contribution in version["contributions"]
@@ -93,4 +92,4 @@ replicas = 1
     )
 
 
-run_main(run_scenario)
+run_scenario(run_test)

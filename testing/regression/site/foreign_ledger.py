@@ -6,11 +6,9 @@ another root key and other site keys. The site must refuse it. The control copie
 """
 
 import shutil
-import signal
-import sys
 
-sys.dont_write_bytecode = True
-from harness import Federation, run_main, wait_until
+from federation import Federation
+from harness.scenario import run_scenario, wait_until
 
 SITE_ID = "north-site-0"
 
@@ -41,27 +39,27 @@ sites = 9
     return federation
 
 
-def run_scenario(product, work_directory, is_control):
-    first = create_federation(product, work_directory, "first")
+def run_test(arguments, work_directory):
+    first = create_federation(arguments.product, work_directory, "first")
     first.start_process(*first.list_nodes("*-site-*"))
-    first.wait_for_version(3)
+    first.require_version(3)
     for name in list(first.processes):
-        first.stop_process(name, signal.SIGKILL)
-    second = create_federation(product, work_directory, "second")
+        first.kill_processes(name)
+    second = create_federation(arguments.product, work_directory, "second")
     shutil.copytree(
-        first.get_node("north-site-1" if is_control else SITE_ID) / "data",
-        second.get_node(SITE_ID) / "data",
+        first.get_node_directory("north-site-1" if arguments.control else SITE_ID) / "data",
+        second.get_node_directory(SITE_ID) / "data",
     )
     second.start_process(SITE_ID)
     second.start_process(*second.list_nodes("*-site-*")[1:])
-    second.wait_for_version(1)
+    second.require_version(1)
     process = second.processes[SITE_ID]
     wait_until(lambda: process.poll() is not None or "round " in second.read_log(SITE_ID), 60)
-    print(second.run_command("ledger", second.get_node(SITE_ID)).stdout)
+    print(second.run_command("ledger", second.get_node_directory(SITE_ID)).stdout)
     return (
         process.poll() is not None,
         f"exit status {process.poll()}; {second.read_log(SITE_ID).splitlines()[-1]}",
     )
 
 
-run_main(run_scenario)
+run_scenario(run_test)

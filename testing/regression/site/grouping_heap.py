@@ -9,11 +9,11 @@ control uses the same files under the hospital unit. No server is needed.
 import os
 import sys
 
-sys.dont_write_bytecode = True
-from harness import Federation, require, run_main, wait_until
+from federation import Federation
+from harness.scenario import require_condition, run_scenario, wait_until
 
 
-def run_scenario(product, work_directory, is_control):
+def run_test(arguments, work_directory):
     del os.environ["NAREVA_JAVA_OPTS"]
     is_shared = "--single" not in sys.argv
     row_count = 400_000 if is_shared else 750_000
@@ -23,13 +23,13 @@ def run_scenario(product, work_directory, is_control):
     )
     sites = ", ".join(['{ csv = "records.csv" }'] * 8)
     federation = Federation(
-        product,
+        arguments.product,
         work_directory,
         f"""name = "test"
 [model]
 dimension = {262144 if is_shared else 60000}
 [privacy]
-unit = "{"hospital" if is_control else "patient"}"
+unit = "{"hospital" if arguments.control else "patient"}"
 planned_rounds = 20
 [records]
 patient_id = "mrn"
@@ -43,7 +43,7 @@ sites = [{sites}]
     site_ids = federation.list_nodes("*-site-*")[: 8 if is_shared else 1]
     federation.start_process(*site_ids)
     process = federation.processes[site_ids[0]]
-    require(
+    require_condition(
         wait_until(
             lambda: process.poll() is not None or f"{site_ids[-1]} - started" in federation.read_log(site_ids[0]),
             540,
@@ -57,4 +57,4 @@ sites = [{sites}]
     )
 
 
-run_main(run_scenario)
+run_scenario(run_test)

@@ -9,11 +9,10 @@ each line break. The published total at Z992 must be within the sensitivity B pl
 import csv
 import datetime
 import io
-import sys
 
-sys.dont_write_bytecode = True
-from harness import require, run_main
 from sensitivity import measure_category, run_statistics_round
+
+from harness.scenario import require_condition, run_scenario
 
 VISIT_COUNT = 468
 
@@ -29,11 +28,11 @@ def build_file(visit_count, note_separator):
     return output.getvalue().encode()
 
 
-def run_scenario(product, work_directory, is_control):
+def run_test(arguments, work_directory):
     federation = run_statistics_round(
-        product,
+        arguments.product,
         work_directory,
-        build_file(VISIT_COUNT, " " if is_control else "\n"),
+        build_file(VISIT_COUNT, " " if arguments.control else "\n"),
         build_file(0, " "),
     )
     print(
@@ -41,7 +40,7 @@ def run_scenario(product, work_directory, is_control):
         sep="\n",
     )
     shift, deviation = measure_category(federation, "z992")
-    require(measure_category(federation, "a3")[0] > 100 * deviation, "a common diagnosis is not at its index")
+    require_condition(measure_category(federation, "a3")[0] > 100 * deviation, "a common diagnosis is not at its index")
     return (
         abs(shift) <= 1 + 5 * deviation,
         (
@@ -51,4 +50,4 @@ def run_scenario(product, work_directory, is_control):
     )
 
 
-run_main(run_scenario)
+run_scenario(run_test)

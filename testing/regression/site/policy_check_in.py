@@ -8,8 +8,8 @@ min_sites, so their rounds must be saved. In the control, the 10 sites are not s
 
 import sys
 
-sys.dont_write_bytecode = True
-from harness import Federation, require, run_main, wait_until
+from federation import Federation
+from harness.scenario import require_condition, run_scenario, wait_until
 
 ROUND_COUNT = 6
 TOML = f"""name = "test"
@@ -35,19 +35,19 @@ sites = 14
 """
 
 
-def run_scenario(product, work_directory, is_control):
-    federation = Federation(product, work_directory, TOML)
+def run_test(arguments, work_directory):
+    federation = Federation(arguments.product, work_directory, TOML)
     strict_ids = [f"{region}-site-{index}" for region in ("north", "south") for index in range(9, 14)]
     for site_id in strict_ids:
         federation.update_policy(site_id, **({"min_sites": 25} if "--min-sites" in sys.argv else {"epsilon": 2}))
     federation.start_servers()
     federation.start_process(
-        *[site_id for site_id in federation.list_nodes("*-site-*") if not (is_control and site_id in strict_ids)]
+        *[site_id for site_id in federation.list_nodes("*-site-*") if not (arguments.control and site_id in strict_ids)]
     )
     wait_until(lambda: "BUDGET_EXHAUSTED" in federation.read_log("north-site-0"), 240)
     ledger = federation.read_ledger("north-site-0")
     version_count = federation.get_latest_number()
-    require(version_count >= 0, "the read API does not answer")
+    require_condition(version_count >= 0, "the read API does not answer")
     print(federation.run_command("status", federation.directory).stdout)
     return (
         version_count > 0 and len(ledger["releases"]) - version_count <= 1,
@@ -58,4 +58,4 @@ def run_scenario(product, work_directory, is_control):
     )
 
 
-run_main(run_scenario)
+run_scenario(run_test)

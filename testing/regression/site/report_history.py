@@ -8,10 +8,9 @@ cost. The control makes neither change.
 
 import math
 import re
-import sys
 
-sys.dont_write_bytecode = True
-from harness import Federation, require, run_main
+from federation import Federation
+from harness.scenario import require_condition, run_scenario
 
 TOML = """name = "test"
 record_count = 500
@@ -42,11 +41,11 @@ def compute_epsilon(rho, delta=1e-6):
     return min(order * rho + math.log(1 - 1 / order) - math.log(order * delta) / (order - 1) for order in orders)
 
 
-def run_scenario(product, work_directory, is_control):
-    federation = Federation(product, work_directory, TOML)
+def run_test(arguments, work_directory):
+    federation = Federation(arguments.product, work_directory, TOML)
     federation.start_servers()
     federation.start_process(*federation.list_nodes("*-site-*"))
-    federation.wait_for_version(2)
+    federation.require_version(2)
     # With only the site's own noise, a release costs h times its ledger cost, where h is nine tenths of its floor.
     own_noise_rho = 0
     for version in map(federation.get_version, (1, 2)):
@@ -56,20 +55,21 @@ def run_scenario(product, work_directory, is_control):
             for contribution in version["contributions"]
             if contribution["site"] == "north-site-0"
         )
-    if not is_control:
+    if not arguments.control:
         federation.publish_roster("--remove-region", "south")
-        federation.run_checked("enrol", "install", federation.get_node("north-site-0"), federation.roster)
+        federation.run_checked("enrol", "install", federation.get_node_directory("north-site-0"), federation.roster)
         federation.update_policy("north-site-1", epsilon=1)
-    federation.stop_process("north-site-0")
+    federation.stop_processes("north-site-0")
     reports = [
-        federation.run_checked("privacy", "report", federation.get_node(f"north-site-{index}")) for index in (0, 1)
+        federation.run_checked("privacy", "report", federation.get_node_directory(f"north-site-{index}"))
+        for index in (0, 1)
     ]
     print(reports[1].split("## Who must")[0])
     reported_collusion = float(re.search(r"All other hospitals \| ([\d.]+)", reports[0])[1])
     reported_guarantee = float(re.search(r"\*\*Epsilon ([\d.]+)", reports[1])[1])
     expected_collusion = compute_epsilon(own_noise_rho)
     spent = federation.read_ledger("north-site-1")["budget"]["epsilon_spent"]
-    require(own_noise_rho > 0 and spent > 1, "the sites took part in no round")
+    require_condition(own_noise_rho > 0 and spent > 1, "the sites took part in no round")
     return (
         reported_collusion >= expected_collusion - 0.01 and reported_guarantee >= spent - 0.01,
         (
@@ -79,4 +79,4 @@ def run_scenario(product, work_directory, is_control):
     )
 
 
-run_main(run_scenario)
+run_scenario(run_test)

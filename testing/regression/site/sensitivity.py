@@ -2,8 +2,9 @@
 
 import math
 
-from harness import Federation, compute_feature_index
 from rotation import restore_total
+
+from federation import Federation, compute_feature_index
 
 DIMENSION = 60000
 SITE_COUNT = 8
@@ -42,7 +43,7 @@ sites = [{sites}]
     )
     federation.start_servers()
     federation.start_process(*federation.list_nodes("*-site-*"))
-    federation.wait_for_version(1)
+    federation.require_version(1)
     return federation
 
 

@@ -7,12 +7,11 @@ In the control, the file is deleted 10 s before the round opens, but after the s
 """
 
 import os
-import sys
 import time
 from pathlib import Path
 
-sys.dont_write_bytecode = True
-from harness import Federation, require, run_main, wait_until
+from federation import Federation
+from harness.scenario import require_condition, run_scenario, wait_until
 
 SITE_ID = "north-site-8"
 
@@ -27,14 +26,14 @@ def has_snapshot(process_id):
         return False
 
 
-def run_scenario(product, work_directory, is_control):
+def run_test(arguments, work_directory):
     for index in range(9):
         (work_directory / f"{index}.csv").write_text(
             "diagnosis,readmitted\n" + "".join(f"A{row % 10},{int(row % 7 == 0)}\n" for row in range(500))
         )
     sites = ", ".join(f'{{ csv = "{index}.csv" }}' for index in range(9))
     federation = Federation(
-        product,
+        arguments.product,
         work_directory,
         f"""name = "test"
 [model]
@@ -63,19 +62,19 @@ sites = [{sites}]
         federation.update_policy(site_id, training_duration="30s" if site_id == SITE_ID else "75s")
     federation.start_servers()
     federation.start_process(*site_ids[:8])
-    require(
+    require_condition(
         wait_until(lambda: "north-site-7 - started" in federation.read_log("north-site-0"), 120),
         "no start",
     )
     federation.start_process(SITE_ID)
-    require(
+    require_condition(
         wait_until(lambda: has_snapshot(federation.processes[SITE_ID].pid), 120),
         "no records snapshot",
     )
 
     def wait_for_start():
         # A site that notices the deletion may also exit.
-        require(
+        require_condition(
             wait_until(
                 lambda: (
                     "started in region" in federation.read_log(SITE_ID)
@@ -86,7 +85,7 @@ sites = [{sites}]
             "the site did not start",
         )
 
-    if is_control:
+    if arguments.control:
         wait_for_start()
     else:
         time.sleep(8)
@@ -95,7 +94,7 @@ sites = [{sites}]
     time.sleep(10)
     federation.run_checked("resume", federation.directory)
     wait_for_start()
-    federation.wait_for_version(1, 200)
+    federation.require_version(1, 200)
     print(federation.read_log(SITE_ID))
     is_listed = any(contribution["site"] == SITE_ID for contribution in federation.get_version(1)["contributions"])
     return (
@@ -104,4 +103,4 @@ sites = [{sites}]
     )
 
 
-run_main(run_scenario)
+run_scenario(run_test)

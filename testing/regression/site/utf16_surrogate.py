@@ -8,11 +8,10 @@ patients in other rows have.
 """
 
 import math
-import sys
 
-sys.dont_write_bytecode = True
-from harness import require, run_main
 from sensitivity import measure_category, run_statistics_round
+
+from harness.scenario import require_condition, run_scenario
 
 VISIT_COUNT = 468
 
@@ -26,16 +25,18 @@ def build_file(visit_count, name):
     return ("\ufeff" + "\n".join(lines) + "\n").encode("utf-16-le", "surrogatepass")
 
 
-def run_scenario(product, work_directory, is_control):
-    name = "Taro \U00020bb7" if is_control else "Taro \ud842"
-    federation = run_statistics_round(product, work_directory, build_file(VISIT_COUNT, name), build_file(0, name))
+def run_test(arguments, work_directory):
+    name = "Taro \U00020bb7" if arguments.control else "Taro \ud842"
+    federation = run_statistics_round(
+        arguments.product, work_directory, build_file(VISIT_COUNT, name), build_file(0, name)
+    )
     print(
         *[line for line in federation.read_log("north-site-0").splitlines() if "- north-site-0 " in line][:2],
         sep="\n",
     )
     total, deviation = measure_category(federation, "z992")
     reference, _ = measure_category(federation, "z993")
-    require(reference > 20 * deviation, f"{VISIT_COUNT} ordinary patients add only {reference:.1f} B")
+    require_condition(reference > 20 * deviation, f"{VISIT_COUNT} ordinary patients add only {reference:.1f} B")
     shift, deviation = total - reference, math.sqrt(2) * deviation
     return (
         abs(shift) <= 1 + 5 * deviation,
@@ -46,4 +47,4 @@ def run_scenario(product, work_directory, is_control):
     )
 
 
-run_main(run_scenario)
+run_scenario(run_test)

@@ -8,24 +8,25 @@ import http.client
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import build_toml, print_log, run_scenario
+from federation import Federation, build_toml
+from harness.scenario import log_message, run_on_federation
 
 BYTES_PER_SECOND = 12_500_000
 PAIR_COUNT = 30
 
 
-def run_test(cluster, is_control):
-    cluster.java_options = "-XX:ActiveProcessorCount=4"
-    cluster.create_federation(build_toml(model="").replace('"30s"', '"5m"').replace('"10s"', '"1m"'))
-    cluster.start_all_nodes()
-    cluster.require_version(8, 900)
-    cluster.pause_training()
-    cluster.kill_nodes("sites")
-    node_id = cluster.nationals[0]
+def run_test(federation, is_control):
+    federation.java_options = "-XX:ActiveProcessorCount=4"
+    federation.create_federation(build_toml(model="").replace('"30s"', '"5m"').replace('"10s"', '"1m"'))
+    federation.start_all_nodes()
+    federation.require_version(8, 900)
+    federation.pause_training()
+    federation.kill_processes("sites")
+    node_id = federation.national_ids[0]
 
     def download_file(description, name):
         """Reads at BYTES_PER_SECOND, and returns an error message or None."""
-        connection = http.client.HTTPConnection("127.0.0.1", cluster.get_http_port(node_id), timeout=130)
+        connection = http.client.HTTPConnection("127.0.0.1", federation.get_port(node_id), timeout=130)
         connection.request("GET", f"/v1/models/{description['version']}/{name}")
         response, digest, size = connection.getresponse(), hashlib.sha256(), 0
         try:
@@ -43,11 +44,11 @@ def run_test(cluster, is_control):
     errors = []
     with ThreadPoolExecutor(1 if is_control else 2) as executor:
         for index in range(PAIR_COUNT):
-            description = cluster.get_description(node_id, 1 + index % 6)
+            description = federation.get_description(node_id, 1 + index % 6)
             results = executor.map(lambda name: download_file(description, name), ("weights", "optimizer_state"))
             errors += filter(None, results)
-    print_log(errors)
+    log_message(errors)
     return not errors, f"{len(errors)} of {2 * PAIR_COUNT} downloads failed {errors[:1]}"
 
 
-run_scenario(run_test, 1200)
+run_on_federation(Federation, run_test, 1200)

@@ -8,48 +8,49 @@ import collections
 import re
 import time
 
-from cluster import build_toml, print_log, require_condition, run_scenario
+from federation import Federation, build_toml
+from harness.scenario import log_message, require_condition, run_on_federation
 
 
-def run_test(cluster, is_control):
-    cluster.create_federation(build_toml(regions=(8, 1, 1)))
-    cluster.start_all_nodes()
-    national, region = cluster.nationals[0], cluster.regionals[0]
+def run_test(federation, is_control):
+    federation.create_federation(build_toml(regions=(8, 1, 1)))
+    federation.start_all_nodes()
+    national, region = federation.national_ids[0], federation.regional_ids[0]
     node_directory, backup_directory = (
-        cluster.directory / "nodes" / national,
-        cluster.work_directory / "backup",
+        federation.directory / "nodes" / national,
+        federation.work_directory / "backup",
     )
-    cluster.require_version(2)
-    backup_number = cluster.pause_training()
+    federation.require_version(2)
+    backup_number = federation.pause_training()
     require_condition(
-        cluster.run_command("backup", node_directory, backup_directory).returncode == 0,
+        federation.run_command("backup", node_directory, backup_directory).returncode == 0,
         "backup failed",
     )
-    cluster.run_command("resume", cluster.operator)
-    cluster.require_version(backup_number + 6)
-    latest = cluster.pause_training()
+    federation.run_command("resume", federation.operator)
+    federation.require_version(backup_number + 6)
+    latest = federation.pause_training()
     time.sleep(8)
     paths = [f"{number}{suffix}" for number in range(1, latest + 1) for suffix in ("", "/weights", "/manifest")]
-    expected = {path: cluster.send_request(national, path) for path in paths}
+    expected = {path: federation.send_request(national, path) for path in paths}
     require_condition(all(status == 200 for status, _ in expected.values()), "a read before the fault failed")
 
-    cluster.kill_nodes(*cluster.nationals, cluster.regionals[2])
+    federation.kill_processes(*federation.national_ids, federation.regional_ids[2])
     if not is_control:
-        for node_id in cluster.nationals:
-            cluster.wipe_data(node_id)
-        result = cluster.run_command("restore", node_directory, backup_directory)
+        for node_id in federation.national_ids:
+            federation.wipe_data(node_id)
+        result = federation.run_command("restore", node_directory, backup_directory)
         require_condition(result.returncode == 0, f"restore failed: {result.stderr}")
-    cluster.start_nodes(*cluster.nationals)
-    cluster.find_leader()
+    federation.start_processes(*federation.national_ids)
+    federation.find_leader()
     wrong, statuses, command_results = {}, collections.Counter(), []
     deadline = time.monotonic() + 120
-    while cluster.get_latest_number([national]) < 0 and time.monotonic() < deadline:
+    while federation.get_latest_number([national]) < 0 and time.monotonic() < deadline:
         for path in paths:
-            reply = cluster.send_request(region, path)
+            reply = federation.send_request(region, path)
             statuses[reply[0]] += 1
             if reply[0] not in (0, 503) and reply != expected[path] and path not in wrong:
                 wrong[path] = reply[0]
-                print_log(
+                log_message(
                     path,
                     reply[0],
                     len(reply[1]),
@@ -58,28 +59,28 @@ def run_test(cluster, is_control):
                     reply[1][:90],
                 )
         if not command_results:
-            root_key = re.search("[0-9a-f]{64}", (cluster.operator / "node.toml").read_text())[0]
+            root_key = re.search("[0-9a-f]{64}", (federation.operator / "node.toml").read_text())[0]
             command_results = [
-                cluster.run_command(
+                federation.run_command(
                     "audit",
                     "--roster",
-                    cluster.directory / "roster",
+                    federation.directory / "roster",
                     "--root-key",
                     root_key,
                     "--state",
-                    cluster.work_directory / "audit.json",
+                    federation.work_directory / "audit.json",
                     "--url",
-                    f"http://127.0.0.1:{cluster.get_http_port(region)}",
+                    f"http://127.0.0.1:{federation.get_port(region)}",
                 )
             ]
-            print_log(
+            log_message(
                 "audit:",
                 command_results[0].returncode,
                 command_results[0].stdout,
                 command_results[0].stderr,
             )
-    cluster.require_version(latest, 120)
-    intact_count = sum(cluster.send_request(region, path) == expected[path] for path in paths)
+    federation.require_version(latest, 120)
+    intact_count = sum(federation.send_request(region, path) == expected[path] for path in paths)
     counts = collections.Counter(wrong.values())
     return not wrong, (
         f"during the recovery {counts[404]} of {len(paths)} URLs answered 404 and {counts[200]} answered "
@@ -87,4 +88,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_scenario(run_test)
+run_on_federation(Federation, run_test, 900)

@@ -1,0 +1,1 @@
+../site/federation.py

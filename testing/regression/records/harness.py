@@ -1,1 +1,0 @@
-../site/harness.py
