@@ -11,6 +11,7 @@ from nareva.patients import (
     read_patients,
     run_patient_trainer,
 )
+from nareva.scoring import Scoring, is_scoring, run_patient_scorer
 from nareva.trainer import TrainingTask, Weights, run_trainer, save_weights
 
 __all__ = [
@@ -19,14 +20,17 @@ __all__ = [
     "ModelReader",
     "Momentum",
     "ReadError",
+    "Scoring",
     "TrainingTask",
     "Version",
     "VersionNotFoundError",
     "Weights",
     "compute_patient_updates",
+    "is_scoring",
     "map_patients",
     "read_patients",
     "run_flower_client",
+    "run_patient_scorer",
     "run_patient_trainer",
     "run_trainer",
     "save_weights",

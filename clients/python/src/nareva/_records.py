@@ -22,20 +22,28 @@ def read_patients(
     and columns, however the header spells them. Without columns they are the header's names.
     ValueError is raised if the header lacks a key, or has it twice.
     """
-    table = Path(path)
-    rows_by_patient: dict[str, list[dict[str, str]]] = {}
+    patients = read_indexed_patients(Path(path), id_column, columns)
+    return [list(rows.values()) for rows in patients]
+
+
+def read_indexed_patients(
+    table: Path, id_column: str | None, columns: Sequence[str]
+) -> list[dict[int, dict[str, str]]]:
+    """As read_patients, with each row under its index in table. None accepts any id column."""
+    rows_by_patient: dict[str, dict[int, dict[str, str]]] = {}
+    keys = [id_column, *columns] if id_column and columns else list(columns)
     with open_snapshot(table, id_column) as rows:
         _, *names = next(rows)
-        indices = index_columns(table, names, [id_column, *columns] if columns else [])
-        for patient, *cells in rows:
+        indices = index_columns(table, names, keys)
+        for row_index, (patient, *cells) in enumerate(rows):
             row = {key: cells[index] for key, index in indices.items()}
-            rows_by_patient.setdefault(patient, []).append(row)
+            rows_by_patient.setdefault(patient, {})[row_index] = row
     return list(rows_by_patient.values())
 
 
 @contextlib.contextmanager
 def open_snapshot(
-    table: Path, id_column: str, number_columns: Sequence[str] = ()
+    table: Path, id_column: str | None, number_columns: Sequence[str] = ()
 ) -> Iterator[Iterator[list[str]]]:
     """Yield the table's rows, header first. The first cell of a row is its patient."""
     _require_snapshot(table, id_column, number_columns)
@@ -44,7 +52,7 @@ def open_snapshot(
         yield csv.reader(file)
 
 
-def _require_snapshot(table: Path, id_column: str, number_columns: Sequence[str]) -> None:
+def _require_snapshot(table: Path, id_column: str | None, number_columns: Sequence[str]) -> None:
     manifest_path = table.with_name("manifest.json")
     manifest = json.loads(manifest_path.read_bytes()) if manifest_path.is_file() else {}
     if manifest.get("format") != _SNAPSHOT_FORMAT or manifest.get("path") != table.name:
@@ -53,7 +61,7 @@ def _require_snapshot(table: Path, id_column: str, number_columns: Sequence[str]
             " records.toml, and run 'nareva records import'"
         )
     id_columns = [name for name, kind in manifest["columns"].items() if kind == "patient_id"]
-    if _normalize_name(id_column) not in map(_normalize_name, id_columns):
+    if id_column is not None and _normalize_name(id_column) not in map(_normalize_name, id_columns):
         raise ValueError(f"the patient id of {table} is in {id_columns}, not in {id_column!r}")
     kinds = {_normalize_name(name): kind for name, kind in manifest["columns"].items()}
     has_decimal_comma = "decimal comma" in manifest.get("dialect", "")

@@ -102,8 +102,18 @@ def save_weights(
         file.write(content)
 
 
-def load_task() -> tuple[TrainingTask, dict[str, str], RunState]:
+def is_scoring() -> bool:
+    """Return whether the site expects scores for `nareva evaluate`, and not training."""
+    return os.environ.get("NAREVA_MODE") == "score"
+
+
+def load_task(*, scoring: bool = False) -> tuple[TrainingTask, dict[str, str], RunState]:
     """Return the site's task, the stored name of each tied name, and the state of the run."""
+    if scoring != is_scoring():
+        raise RuntimeError(
+            f"the site expects {'training' if scoring else 'scores'}; call run_patient_scorer or"
+            " run_network_scorer if, and only if, nareva.is_scoring()"
+        )
     records = os.environ.get("NAREVA_RECORDS")
     model = Path(get_variable("NAREVA_MODEL"))
     weights, ties = read_weights(model)

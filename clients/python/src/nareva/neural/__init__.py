@@ -12,6 +12,7 @@ from nareva.neural._encoders import (
     read_records,
 )
 from nareva.neural._layers import BinaryOutput, CodeEmbedding, NumberNormalization
+from nareva.neural._scorer import Scoring, run_network_scorer
 from nareva.neural._trainer import Training, load_network, run_network_trainer, save_network
 
 __all__ = [
@@ -24,10 +25,12 @@ __all__ = [
     "NumberNormalization",
     "Numbers",
     "PatientRecords",
+    "Scoring",
     "Training",
     "encode_csv",
     "load_network",
     "read_records",
+    "run_network_scorer",
     "run_network_trainer",
     "save_network",
     "sum_clipped_gradients",

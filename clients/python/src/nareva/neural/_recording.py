@@ -65,15 +65,18 @@ class BatchRecorder(torch.overrides.TorchFunctionMode):
     def compute_losses(
         self, compute_loss: Callable[..., Tensor], batch: Sequence[Tensor]
     ) -> Tensor:
-        def compute_recorded_loss(*rows: Tensor) -> Tensor:
+        return self.compute_outputs(lambda *rows: compute_loss(*rows).sum(), batch)
+
+    def compute_outputs(self, function: Callable[..., Tensor], batch: Sequence[Tensor]) -> Tensor:
+        def compute_recorded_output(*rows: Tensor) -> Tensor:
             self._marker = rows[0]
             _map_tensors(self._claim_tensor, rows)
             with self:
-                return compute_loss(*rows).sum()
+                return function(*rows)
 
         with torch.enable_grad(), _use_plain_attention():
-            losses: Tensor = torch.vmap(compute_recorded_loss)(*batch)
-        return losses
+            outputs: Tensor = torch.vmap(compute_recorded_output)(*batch)
+        return outputs
 
     def compute_terms(self, losses: Tensor) -> dict[str, PatientTerms]:
         """Return the gradients of the parameters that the losses depend on."""

@@ -1,5 +1,6 @@
 package org.nareva.cli;
 
+import org.nareva.cli.evaluate.EvaluationCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -59,6 +60,7 @@ import picocli.CommandLine.ParameterException;
       StatusCommand.class,
       RecordsCommand.class,
       TaskCommand.class,
+      EvaluationCommand.class,
       ModelCommand.class,
       PrivacyCommand.class,
       LedgerCommand.class,

@@ -34,6 +34,9 @@ import org.nareva.tensors.TensorNames;
  * IEEE 754 addition, multiplication, division and square root only.
  */
 public final class ServerOptimizer {
+  /** Starts the names of the tensors and the metadata of the models that an evaluation carries. */
+  public static final String BUNDLE_PREFIX = "nareva.bundle/";
+
   private static final String NOISE_VARIANCE = "noise_variance";
   private static final String THRESHOLD_DEVIATIONS = "threshold_deviations";
 
@@ -190,15 +193,14 @@ public final class ServerOptimizer {
   /** Returns {@code model} with only the metadata that passes from version to version. */
   public static TensorInfo inheritInfo(TensorInfo model) {
     Map<String, String> inherited = new HashMap<>(model.metadata());
-    inherited
-        .keySet()
-        .retainAll(
+    Set<String> keys =
             Set.of(
                 TensorNames.TIES_KEY,
                 TensorNames.ORDER_KEY,
                 FrozenTensors.METADATA_KEY,
                 RunPlan.METADATA_KEY,
-                FeatureMap.METADATA_KEY));
+                FeatureMap.METADATA_KEY);
+    inherited.keySet().removeIf(key -> !keys.contains(key) && !key.startsWith(BUNDLE_PREFIX));
     return TensorInfo.of(model.layout(), inherited);
   }
 

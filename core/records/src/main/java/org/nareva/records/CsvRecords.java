@@ -115,6 +115,10 @@ public final class CsvRecords implements RecordSource {
    * @throws InvalidRecordsException only if the header is wrong
    */
   public CsvSummary readPatientRows(BiConsumer<EncodedRecord, String> rows) throws IOException {
+    return visitPatientRows((row, id) -> rows.accept(row.record(), id));
+  }
+
+  CsvSummary visitPatientRows(BiConsumer<CsvRow, String> rows) throws IOException {
     if (!schema.hasIndependentRows()) {
       throw new IllegalArgumentException("the patient unit needs encoding 3 or later");
     }
@@ -133,7 +137,7 @@ public final class CsvRecords implements RecordSource {
                 .setEvaluationGroups(
                     groupMatcher.findGroups(row.extraCells().subList(1, extraColumns.size())));
           }
-          rows.accept(row.record(), id);
+          rows.accept(row, id);
         },
         (_, _) -> {});
   }
@@ -167,7 +171,7 @@ public final class CsvRecords implements RecordSource {
     try (var table =
         RecordTable.open(new RecordsInput.File(file), declaration, schema, columns, mode)) {
       table.visitRows(
-          (line, cellArray, _) -> {
+          (line, cellArray, fields) -> {
             List<String> cells = Arrays.asList(cellArray);
             Optional<SkippedRow> skippedRow = encoder.encodeRow(line, cellArray, record);
             if (skippedRow.isPresent()) {
@@ -181,7 +185,7 @@ public final class CsvRecords implements RecordSource {
                       record,
                       features,
                       cells.subList(0, features.size()),
-                      cells.subList(firstExtra, cells.size())));
+                      cells.subList(firstExtra, cells.size()), fields));
               summary.addRecord(record);
             } catch (InvalidCellException e) {
               skipRow.accept(

@@ -1,5 +1,6 @@
 package org.nareva.records;
 
+import java.util.function.IntToDoubleFunction;
 import java.io.InterruptedIOException;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
@@ -40,6 +41,15 @@ public final class EncodedRecord {
     double logit = INTERCEPT_VALUE * weights[0];
     for (int i = 0; i < featureCount; i++) {
       logit += (double) weights[indices[i]] * values[i];
+    }
+    return logit;
+  }
+
+  /** As {@link #computeLogit(float[])}, for weights that are not in an array. */
+  public double computeLogit(IntToDoubleFunction weights) {
+    double logit = INTERCEPT_VALUE * weights.applyAsDouble(0);
+    for (int i = 0; i < featureCount; i++) {
+      logit += weights.applyAsDouble(indices[i]) * values[i];
     }
     return logit;
   }

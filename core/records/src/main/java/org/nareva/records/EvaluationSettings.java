@@ -22,9 +22,9 @@ public record EvaluationSettings(
   private static final int MAX_SUBGROUP_COUNT = 30;
 
   public EvaluationSettings {
-    if (!(heldOutFraction > 0 && heldOutFraction <= 0.5)) {
+    if (!(heldOutFraction > 0 && heldOutFraction <= 1)) {
       throw new IllegalArgumentException(
-          "held_out_fraction must be in (0, 0.5], got " + heldOutFraction);
+          "held_out_fraction must be in (0, 1], got " + heldOutFraction);
     }
     Map<String, List<String>> copy = new TreeMap<>(Objects.requireNonNullElse(subgroups, Map.of()));
     copy.replaceAll((_, values) -> List.copyOf(values));

@@ -27,7 +27,6 @@ final class PatientGrouper {
   private static final int GROUPS_INDEX = KEY_LENGTH + 1;
   private static final int FEATURES_INDEX = KEY_LENGTH + 2;
 
-  private final MessageDigest digest;
   private final EncodedRecord record;
   private final Consumer<EncodedRecord> consumer;
   private int[] previousRow = {};
@@ -37,8 +36,13 @@ final class PatientGrouper {
   private PatientGrouper(int dimension, Consumer<EncodedRecord> consumer) {
     this.consumer = consumer;
     record = new EncodedRecord(dimension);
+  }
+
+  /** Returns a SHA-256 of {@code patientId}, whose first 128 bits identify the patient. */
+  static ByteBuffer hashId(String patientId) {
     try {
-      digest = MessageDigest.getInstance("SHA-256");
+      return ByteBuffer.wrap(
+          MessageDigest.getInstance("SHA-256").digest(patientId.getBytes(StandardCharsets.UTF_8)));
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every JVM has SHA-256", e);
     }
@@ -57,7 +61,7 @@ final class PatientGrouper {
           source.readPatientRows(
               (record, patientId) -> {
                 try {
-                  sorter.addRow(grouper.createRow(record, patientId));
+                  sorter.addRow(createRow(record, patientId));
                 } catch (IOException e) {
                   throw new UncheckedIOException(e);
                 }
@@ -71,9 +75,9 @@ final class PatientGrouper {
     return Arrays.compare(left, 0, KEY_LENGTH, right, 0, KEY_LENGTH);
   }
 
-  private int[] createRow(EncodedRecord source, String patientId) {
+  private static int[] createRow(EncodedRecord source, String patientId) {
     int[] row = new int[FEATURES_INDEX + 2 * source.getFeatureCount()];
-    ByteBuffer.wrap(digest.digest(patientId.getBytes(StandardCharsets.UTF_8)))
+    hashId(patientId)
         .asIntBuffer()
         .get(row, 0, KEY_LENGTH);
     row[LABEL_INDEX] = source.isPositive() ? 1 : 0;

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +75,8 @@ public record RecordSchema(
       throw new IllegalArgumentException(
           "patient_id must name a column that is neither the label nor a feature");
     }
-    if (columns.size() == 1) {
+    // An own model's evaluation needs only the label.
+    if (columns.size() == 1 && evaluation == null) {
       throw new IllegalArgumentException("categorical, numeric and code_lists are all empty");
     }
     if (positiveValues.isEmpty() || negativeValues.isEmpty()) {
@@ -159,6 +161,47 @@ public record RecordSchema(
         evaluation);
   }
 
+  /**
+   * Returns this label and patient id with {@code settings}, and with exactly the features of
+   * {@code models}.
+   *
+   * @throws IllegalArgumentException if two of them read one column in different ways
+   */
+  public RecordSchema selectFeatures(List<RecordSchema> models, EvaluationSettings settings) {
+    Map<String, CodeSystem> systems = new TreeMap<>();
+    for (String column : settings.subgroups().keySet()) {
+      findCodeSystem(column)
+          .ifPresent(system -> systems.put(CellText.normalizeColumnName(column), system));
+    }
+    for (RecordSchema model : models.reversed()) {
+      for (String column : model.listFeatureColumns()) {
+        model
+            .findCodeSystem(column)
+            .ifPresent(system -> systems.put(CellText.normalizeColumnName(column), system));
+      }
+    }
+    return new RecordSchema(
+        label,
+        positiveValues,
+        negativeValues,
+        mergeColumns(models, RecordSchema::categorical),
+        mergeColumns(models, RecordSchema::numeric),
+        mergeColumns(models, RecordSchema::codeLists),
+        systems,
+        encoding,
+        patientId,
+        settings);
+  }
+
+  private static List<String> mergeColumns(
+      List<RecordSchema> models, Function<RecordSchema, List<String>> kind) {
+    Set<String> names = new HashSet<>();
+    return models.stream()
+        .flatMap(model -> kind.apply(model).stream())
+        .filter(column -> names.add(CellText.normalizeColumnName(column)))
+        .toList();
+  }
+
   public RecordSchema withEvaluation(@Nullable EvaluationSettings settings) {
     return new RecordSchema(
         label,
@@ -171,6 +214,21 @@ public record RecordSchema(
         encoding,
         patientId,
         settings);
+  }
+
+  /** Returns this schema for the table of a snapshot that has only held-out patients. */
+  RecordSchema forHeldOutTable() {
+    return new RecordSchema(
+        label,
+        positiveValues,
+        negativeValues,
+        categorical,
+        numeric,
+        codeLists,
+        codeSystems,
+        encoding,
+        Snapshot.PATIENT_COLUMN,
+        new EvaluationSettings(1, listSubgroups()));
   }
 
   /** Returns whether no row affects how another row's cells are read. */
@@ -231,6 +289,11 @@ public record RecordSchema(
                     .formatted(
                         entry.getKey(), entry.getValue(), expectedValues.get(entry.getKey())))
         .findFirst();
+  }
+
+  public boolean hasSameLabel(RecordSchema other) {
+    return Stream.of("label", "positive_values", "negative_values")
+        .allMatch(key -> Objects.equals(normalizeValues().get(key), other.normalizeValues().get(key)));
   }
 
   private Map<String, Object> normalizeValues() {

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nareva.records.RecordTable.Column;
 import org.nareva.records.SkippedRow.Kind;
@@ -28,8 +29,20 @@ public final class TableImport {
     /** Those that the built-in trainer reads. */
     record BuiltIn(RecordSchema schema, boolean isByPatient) implements Target {}
 
-    /** All. Only the id and the declared columns are checked. */
-    record OwnTrainer(String patientId) implements Target {}
+    /**
+     * All. Only the id and the declared columns are checked.
+     *
+     * @param evaluation unless null, its held-out patients are omitted
+     */
+    record OwnTrainer(String patientId, @Nullable EvaluationSettings evaluation)
+        implements Target {}
+
+    /**
+     * For a {@link HeldOutTable}, which has only the held-out patients of {@code schema}.
+     *
+     * @param ownPatientId the id of an own model's records, or null if all models are built in
+     */
+    record Evaluation(RecordSchema schema, @Nullable String ownPatientId) implements Target {}
   }
 
   public record Result(Snapshot snapshot, List<ColumnProfile> profiles) {}
@@ -45,6 +58,9 @@ public final class TableImport {
   private final Map<String, ColumnType> typesByName = new LinkedHashMap<>();
   private final List<ColumnProfile> profiles = new ArrayList<>();
   private long rowCount;
+
+  /** The valid rows of any other patient are counted, but not written. */
+  private Predicate<String> patientFilter = _ -> true;
 
   private TableImport(
       RecordsInput input,
@@ -80,17 +96,22 @@ public final class TableImport {
           input.getName(),
           "with multiline_cells, one stray quote could hide other patients' rows, so only 'nareva records import' reads the file");
     }
+    Result result;
     try (Writer tableWriter = openWriter(directory.resolve(Snapshot.TABLE_NAME));
         Writer skippedWriter = openWriter(directory.resolve(Snapshot.SKIPPED_ROWS_NAME))) {
-      return new TableImport(input, declaration, mode, progress, tableWriter, skippedWriter)
+      result = new TableImport(input, declaration, mode, progress, tableWriter, skippedWriter)
           .writeSnapshot(target, directory);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
+    if (target instanceof Target.Evaluation evaluation && evaluation.ownPatientId() != null) {
+      HeldOutTable.writeUnlabelled(result.snapshot(), evaluation.schema());
+    }
+    return result;
   }
 
   /** Unlike {@code Files.newBufferedWriter}, replaces an unpaired surrogate. */
-  private static Writer openWriter(Path file) throws IOException {
+  static Writer openWriter(Path file) throws IOException {
     return new BufferedWriter(
         new OutputStreamWriter(Files.newOutputStream(file), StandardCharsets.UTF_8), 1 << 16);
   }
@@ -100,7 +121,16 @@ public final class TableImport {
         switch (target) {
           case Target.BuiltIn(RecordSchema schema, boolean isByPatient) ->
               copyModelColumns(schema, isByPatient);
-          case Target.OwnTrainer(String patientId) -> copyAllColumns(patientId);
+          case Target.OwnTrainer(String patientId, EvaluationSettings evaluation) -> {
+            patientFilter = id -> evaluation == null || !evaluation.isHeldOut(id);
+            yield copyAllColumns(patientId, List.of());
+          }
+          case Target.Evaluation(RecordSchema schema, String ownPatientId) -> {
+            patientFilter = Objects.requireNonNull(schema.evaluation())::isHeldOut;
+            yield ownPatientId == null
+                ? copyModelColumns(schema, /* isByPatient= */ true)
+                : copyAllColumns(ownPatientId, schema.numeric());
+          }
         };
     String problem = summary.findProblem().orElse(null);
     boolean isByPatient = !(target instanceof Target.BuiltIn builtIn) || builtIn.isByPatient();
@@ -163,11 +193,12 @@ public final class TableImport {
     }
   }
 
-  /** Returns the dialect. */
-  private String copyAllColumns(String patientId) throws IOException {
+  /** Returns the dialect. {@code numberColumns} are numbers whatever their declared type. */
+  private String copyAllColumns(String patientId, List<String> numberColumns) throws IOException {
     List<Column> checked = new ArrayList<>(List.of(new Column(patientId, ColumnType.PATIENT_ID)));
+    numberColumns.forEach(name -> checked.add(new Column(name, ColumnType.NUMBER)));
     RowSource.listMissingColumns(
-            List.of(patientId), List.copyOf(new TreeSet<>(declaration.columns().keySet())))
+            checked.stream().map(Column::name).toList(), List.copyOf(new TreeSet<>(declaration.columns().keySet())))
         .forEach(name -> checked.add(new Column(name, declaration.getRules(name).resolveType())));
     try (var table = RecordTable.open(input, declaration, null, checked, mode)) {
       List<Column> columns = new ArrayList<>();
@@ -201,7 +232,7 @@ public final class TableImport {
 
   private void writeHeader(List<Column> columns) throws IOException {
     columns.forEach(column -> typesByName.put(column.name(), column.type()));
-    formatRow(Snapshot.PATIENT_COLUMN, columns.stream().map(Column::name).toList());
+    formatRow(rowText, Snapshot.PATIENT_COLUMN, columns.stream().map(Column::name).toList());
     tableWriter.append(rowText);
   }
 
@@ -209,12 +240,14 @@ public final class TableImport {
   private boolean writeRow(long line, List<String> cells, List<Column> columns, int idIndex)
       throws IOException {
     @Nullable String idColumn = idIndex < 0 ? null : columns.get(idIndex).name();
+    String patient;
     try {
-      formatRow(idIndex < 0 ? "" : PatientIds.normalizeId(cells.get(idIndex)), cells);
+      patient = idIndex < 0 ? "" : PatientIds.normalizeId(cells.get(idIndex));
     } catch (InvalidCellException e) {
       skipRow(new SkippedRow(line, Kind.INVALID, idColumn, String.valueOf(e.getMessage())));
       return false;
     }
+    formatRow(rowText, patient, cells);
     // A character has at most 3 bytes, and the snapshot's reader must accept every row.
     if (rowText.length() > LineReader.MAX_LINE_LENGTH / 3
         && rowText.toString().getBytes(StandardCharsets.UTF_8).length
@@ -222,22 +255,25 @@ public final class TableImport {
       skipRow(new SkippedRow(line, Kind.INVALID, null, "the row is longer than 1 MiB"));
       return false;
     }
-    tableWriter.append(rowText);
+    if (patientFilter.test(patient)) {
+      tableWriter.append(rowText);
+    }
     countRow();
     return true;
   }
 
-  private void formatRow(String patient, List<String> cells) {
+  /** Replaces the content of {@code rowText}. */
+  static void formatRow(StringBuilder rowText, String patient, List<String> cells) {
     rowText.setLength(0);
-    appendCell(patient);
+    appendCell(rowText, patient);
     for (String cell : cells) {
       rowText.append(',');
-      appendCell(cell);
+      appendCell(rowText, cell);
     }
     rowText.append('\n');
   }
 
-  private void appendCell(String cell) {
+  private static void appendCell(StringBuilder rowText, String cell) {
     for (int index = 0; index < cell.length(); index++) {
       char character = cell.charAt(index);
       if (character == ',' || character == '"' || character < ' ') {

@@ -16,6 +16,8 @@ import org.nareva.tensors.TensorInfo;
 
 /** What a roster takes from a federation file besides its members. */
 record FederationTerms(String name, Settings settings, @Nullable InitialModel initialModel) {
+  private static final double MAX_HELD_OUT_FRACTION = 0.5;
+
   private record Privacy(Budget budget, int minSites, double floorFraction, PrivacyUnit unit) {}
 
   private record Model(
@@ -85,7 +87,10 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
     try {
       RecordSchema records =
           readRecords(root, previous == null ? findRecords(initial) : previous.records());
-      if (records != null && model.optimizer() == Optimizer.NEWTON) {
+      if (records != null
+          && privacy.unit() == PrivacyUnit.PATIENT
+          && (model.optimizer() == Optimizer.NEWTON
+              || (records.patientId() != null && records.hasIndependentRows()))) {
         records = addDefaultEvaluation(records, previous);
       }
       Settings settings = readSettings(root, privacy, model, records, schedule);
@@ -105,6 +110,12 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
   private static RecordSchema addDefaultEvaluation(
       RecordSchema records, @Nullable Settings previous) {
     if (records.evaluation() != null) {
+      double fraction = records.evaluation().heldOutFraction();
+      ConfigException.require(
+          fraction <= MAX_HELD_OUT_FRACTION,
+          "records.evaluation.held_out_fraction must be at most %s, not %s",
+          MAX_HELD_OUT_FRACTION,
+          fraction);
       return records;
     }
     if (previous == null) {

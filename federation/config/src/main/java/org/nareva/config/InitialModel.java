@@ -22,7 +22,7 @@ import org.nareva.tensors.TensorInfo;
  */
 public record InitialModel(Path file, TensorInfo tensors, String sha256) {
   /** Throws {@link ConfigException} unless {@code file} is a finite model. */
-  static InitialModel read(Path file) {
+  public static InitialModel read(Path file) {
     MessageDigest digest = Hashes.createDigest();
     try (var output = new DigestOutputStream(OutputStream.nullOutputStream(), digest);
         TensorFile model = ModelFile.openFinite(file)) {

@@ -1,5 +1,6 @@
 package org.nareva.config;
 
+import org.nareva.model.heldout.ModelEvaluation;
 import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -97,7 +98,7 @@ public final class NodeConfig {
     this.taskDefinition = taskDefinition;
     policy = rule == null ? base.policy : base.getPolicy().applyRule(rule);
     records = rule == null || rule.csv() == null ? base.records : new RecordsConfig.Csv(rule.csv());
-    trainer = rule == null ? null : rule.trainer();
+    trainer = rule == null ? null : selectTrainer(base, taskDefinition, rule);
     file = base.file;
     directory = base.directory;
     peers = base.peers;
@@ -109,6 +110,20 @@ public final class NodeConfig {
     validation = base.validation;
     initialModelFile = base.initialModelFile;
     rosters = base.rosters;
+  }
+
+  /** The site's own trainer reads every column, so it serves no rule that lists columns. */
+  private static @Nullable TrainerConfig selectTrainer(
+      NodeConfig base, Signed taskDefinition, TaskRule rule) {
+    ModelEvaluation evaluation =
+        base.getRoster().selectTask(taskDefinition).findEvaluation().orElse(null);
+    if (evaluation == null) {
+      return rule.trainer();
+    }
+    if (!evaluation.getRequest().hasOwnModel()) {
+      return null;
+    }
+    return rule.trainer() == null && rule.columns() == null ? base.trainer : rule.trainer();
   }
 
   /**

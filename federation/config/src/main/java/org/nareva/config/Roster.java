@@ -2,6 +2,7 @@ package org.nareva.config;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import org.nareva.model.heldout.ModelEvaluation;
 import com.google.common.base.Supplier;
 import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
@@ -213,6 +214,20 @@ public final class Roster {
     return analysis.get();
   }
 
+  /** As {@link #findAnalysis}, if the selected task is an evaluation. */
+  public Optional<ModelEvaluation> findEvaluation() {
+    return getTaskKind() == TaskKind.EVALUATION
+        ? findAnalysis().map(ModelEvaluation.class::cast)
+        : Optional.empty();
+  }
+
+  /** Returns how many values the sites download. Only an evaluation's are not the dimension. */
+  public int countModelValues() {
+    return findEvaluation()
+        .map(evaluation -> evaluation.getRequest().countValues())
+        .orElse(settings.dimension());
+  }
+
   private Optional<Analysis> parseAnalysis() {
     return findTask().flatMap(selected -> selected.parseAnalysis(settings));
   }
@@ -252,6 +267,7 @@ public final class Roster {
           settings.dimension(),
           limit);
       requireRosterPatientId();
+      findEvaluation().ifPresent(this::requireModelSizes);
       findAnalysis().ifPresent(this::requireNoPatientId);
       settings.requireCalibration(sizeClasses);
       return Optional.empty();
@@ -272,6 +288,14 @@ public final class Roster {
         "the task's records.patient_id is \"%s\", but the roster's is %s",
         String.valueOf(own.patientId()),
         expected == null ? "not set" : "\"" + expected + "\"");
+  }
+
+  private void requireModelSizes(ModelEvaluation evaluation) {
+    int limit = base.settings.getMaxTaskDimension();
+    ConfigException.require(
+        evaluation.getRequest().models().stream().allMatch(model -> model.valueCount() <= limit),
+        "an evaluated model may have at most %d values",
+        limit);
   }
 
   private void requireNoPatientId(Analysis parameters) {

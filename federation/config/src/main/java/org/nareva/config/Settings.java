@@ -54,6 +54,9 @@ public record Settings(
 
   private static final int MAX_HEAP_TASK_DIMENSION = 1 << 17;
 
+  /** In fewer values, the sums of 1,400 sites fit the modulus only with more noise. */
+  private static final int MIN_EVALUATION_DIMENSION = 30_000;
+
   private static final Duration ONE_ROUND_RETRY_PERIOD = Duration.ofSeconds(5);
 
   public static final Budget DEFAULT_BUDGET = new Budget(3, 1e-6, 2160);
@@ -97,9 +100,14 @@ public record Settings(
         optimizer.name().toLowerCase(Locale.ROOT),
         unit);
     ConfigException.require(
-        optimizer == Optimizer.NEWTON || records == null || records.evaluation() == null,
-        "records.evaluation needs privacy.unit \"patient\" and the built-in trainer");
+        unit == PrivacyUnit.PATIENT || records == null || records.evaluation() == null,
+        "records.evaluation needs privacy.unit \"patient\"");
     if (optimizer == Optimizer.NEWTON) {
+      ConfigException.require(
+          records == null || !records.listFeatureColumns().isEmpty(),
+          "records.categorical, numeric and code_lists are all empty");
+    }
+    if (optimizer == Optimizer.NEWTON || (records != null && records.evaluation() != null)) {
       requirePatientRecords(records);
     }
   }
@@ -192,6 +200,24 @@ public record Settings(
         wideSums);
   }
 
+  /** Returns the settings of an evaluation of {@code length} sums, before {@link #forOneRound}. */
+  public Settings forEvaluation(int length, RecordSchema evaluated, String bundleSha256) {
+    return new Settings(
+        Math.max(length, MIN_EVALUATION_DIMENSION),
+        budget,
+        minSites,
+        floorFraction,
+        DEFAULT_CLIP_NORM,
+        /* serverRate= */ 1,
+        Optimizer.AVERAGING,
+        TrainingSettings.DEFAULT,
+        evaluated,
+        schedule,
+        bundleSha256,
+        unit,
+        /* wideSums= */ false);
+  }
+
   /** Returns version 0 of a federation that has no initial model. */
   public Checkpoint createBuiltInModel() {
     return switch (optimizer) {
@@ -221,7 +247,9 @@ public record Settings(
   }
 
   private boolean hasOwnModel() {
-    return initialModelSha256 != null && optimizer != Optimizer.NEWTON && records == null;
+    return initialModelSha256 != null
+        && optimizer != Optimizer.NEWTON
+        && (records == null || unit == PrivacyUnit.PATIENT);
   }
 
   /** Returns the number of rounds that the budget and max_rounds allow. */

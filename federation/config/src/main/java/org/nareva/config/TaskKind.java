@@ -1,5 +1,7 @@
 package org.nareva.config;
 
+import org.nareva.model.heldout.ModelEvaluation;
+import org.nareva.model.heldout.EvaluationRequest;
 import java.util.List;
 import java.util.Locale;
 import org.nareva.model.analysis.Analysis;
@@ -29,7 +31,12 @@ public enum TaskKind {
     switch (this) {
       case TRAINING -> throw new ConfigException("a training task has no analysis");
       case STATISTICS -> throw new ConfigException("this release has no statistics");
-      case EVALUATION -> throw new ConfigException("this release has no evaluation");
+      case EVALUATION -> {
+        ConfigException.require(
+            settings.unit() == PrivacyUnit.PATIENT && settings.optimizer() == Optimizer.AVERAGING,
+            "an evaluation needs privacy.unit \"patient\" and the optimizer \"averaging\"");
+        return new ModelEvaluation(EvaluationRequest.parse(parameters), settings.records());
+      }
     }
     throw new AssertionError(this);
   }

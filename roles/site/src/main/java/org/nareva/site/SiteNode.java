@@ -1,5 +1,6 @@
 package org.nareva.site;
 
+import org.nareva.site.training.ModelEvaluator;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -196,7 +197,7 @@ public final class SiteNode implements AutoCloseable {
     return switch (config.getRoster().getTaskKind()) {
       case TRAINING -> createModelTrainer(config, store);
       case STATISTICS -> throw new ConfigException("this release has no statistics");
-      case EVALUATION -> throw new ConfigException("this release has no evaluation");
+      case EVALUATION -> new ModelEvaluator(config, store);
     };
   }
 

@@ -311,7 +311,7 @@ public final class SiteStateMachine {
   }
 
   private void checkModel(BlobRef model) {
-    long maxSize = (long) Float.BYTES * roster.getSettings().dimension() + MAX_MODEL_OVERHEAD;
+    long maxSize = (long) Float.BYTES * roster.countModelValues() + MAX_MODEL_OVERHEAD;
     if (model.getHash().size() != Hashes.LENGTH
         || model.getSize() <= 0
         || model.getSize() > maxSize) {

@@ -15,7 +15,7 @@ import picocli.CommandLine.Command;
       PublishCommand.Republish.class,
       PublishCommand.Approve.class,
       FinetuneCommand.class,
-      RecalibrateCommand.class,
+      RecalibrateCommand.class, RecalibrateScoresCommand.class,
       ExportCommand.class,
       DeclareModelCommand.class
     })

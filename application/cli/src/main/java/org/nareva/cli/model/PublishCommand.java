@@ -1,5 +1,6 @@
 package org.nareva.cli.model;
 
+import org.nareva.cli.evaluate.ApprovalCheck;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -182,28 +183,13 @@ abstract class PublishCommand implements Callable<Integer> {
     boolean acceptsMiscalibration;
 
     private void checkCalibration(NodeConfig config) throws IOException, InterruptedException {
-      RecordSchema records = config.getRoster().getSettings().records();
-      Optional<PrivateEvaluation> evaluation = Optional.empty();
-      if (records != null && records.evaluation() != null) {
-        FloatTensors model =
-            ModelDownload.readBuiltIn(
-                config,
-                target ->
-                    ModelDownload.saveWeights(
-                        config, OptionalLong.of(versionNumber), target, options.getTimeout()));
-        evaluation = PrivateEvaluation.find(model.metadata());
-      }
-      Optional<String> problem = evaluation.flatMap(PrivateEvaluation::findMiscalibration);
-      if (problem.isPresent() && !acceptsMiscalibration) {
+      ApprovalCheck check = ApprovalCheck.run(config, options, versionNumber);
+      if (!check.listMiscalibrations().isEmpty() && !acceptsMiscalibration) {
         throw new IllegalArgumentException(
             "the evaluation of version %d shows miscalibration: %s; approve another version, or pass --accept-miscalibration"
-                .formatted(versionNumber, problem.get()));
+                .formatted(versionNumber, String.join("; ", check.listMiscalibrations())));
       }
-      if (evaluation.map(found -> found.groups().getFirst().observedRate()).isEmpty()) {
-        spec.commandLine()
-            .getErr()
-            .printf("No evaluation has measured the calibration of version %d.%n", versionNumber);
-      }
+      check.printWarnings(spec.commandLine().getErr(), versionNumber);
     }
 
     @Override

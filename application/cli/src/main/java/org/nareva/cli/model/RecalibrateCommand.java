@@ -39,31 +39,42 @@ final class RecalibrateCommand extends ScoringCommand {
         new CsvRecords(csvFile, schema, featureMap)
             .withDeclaration(declaration)
             .readRecords(evaluation::addRecord, _ -> {});
-    if (summary.getMinorityClassCount() < FineTuning.MIN_OUTCOME_COUNT) {
-      throw new InvalidRecordsException(
-          csvFile,
-          "recalibration needs %d records of each outcome, but one outcome has %d"
-              .formatted(FineTuning.MIN_OUTCOME_COUNT, summary.getMinorityClassCount()));
-    }
+    CalibrationLine line = fitLine(evaluation, interceptOnly, csvFile);
+    saveLocalModel(line.transformWeights(weights), output, /* hasFittedIntercept= */ true);
+    out.printf(
+        "Saved %s: %s%nCheck it on other records with 'nareva model evaluate --model'. It has no privacy guarantee: keep it at the site.%n",
+        output, describeLine(line, evaluation.createReport()));
+    return summary;
+  }
+
+  /** Throws unless the records of {@code file} suffice for a line that keeps their order. */
+  static CalibrationLine fitLine(Evaluation evaluation, boolean interceptOnly, Path file)
+      throws InvalidRecordsException {
     Evaluation.Report report = evaluation.createReport();
+    int minorityCount = Math.min(report.positiveCount(), report.recordCount() - report.positiveCount());
+    if (minorityCount < FineTuning.MIN_OUTCOME_COUNT) {
+      throw new InvalidRecordsException(
+          file,
+          "recalibration needs %d records of each outcome, but one outcome has %d"
+              .formatted(FineTuning.MIN_OUTCOME_COUNT, minorityCount));
+    }
     CalibrationLine line = interceptOnly ? evaluation.fitIntercept() : report.calibrationLine();
     if (line == null || line.slope() <= line.slopeMargin()) {
       throw new InvalidRecordsException(
-          csvFile,
+          file,
           "these records do not determine a positive calibration slope; add records, or pass --intercept-only");
     }
-    saveLocalModel(line.transformWeights(weights), output, /* hasFittedIntercept= */ true);
-    out.printf(
+    return line;
+  }
+
+  static String describeLine(CalibrationLine line, Evaluation.Report report) {
+    return String.format(
         Locale.ROOT,
-        "Saved %s: log-odds = %.3f + %.3f * the model's, fitted to %d records. Their mean risk goes"
-            + " from %.4f to the observed %.4f.%nCheck it on other records with 'nareva model"
-            + " evaluate --model'. It has no privacy guarantee: keep it at the site.%n",
-        output,
+        "log-odds = %.3f + %.3f * the model's, fitted to %d records. Their mean risk goes from %.4f to the observed %.4f.",
         line.intercept(),
         line.slope(),
         report.recordCount(),
         report.meanPrediction(),
         (double) report.positiveCount() / report.recordCount());
-    return summary;
   }
 }

@@ -446,7 +446,10 @@ final class InProcessFederation implements AutoCloseable {
                     releases
                         .computeIfAbsent(masked.round(), _ -> new ConcurrentHashMap<>())
                         .computeIfAbsent(id, _ -> new int[length]);
+                // Another task's release can be longer than the first task's.
+                if (masked.start() + masked.count() <= length) {
                 System.arraycopy(masked.values(), 0, release, masked.start(), masked.count());
+                }
               }
             });
     return () -> {

@@ -67,7 +67,12 @@ public final class Evaluation {
   }
 
   public void addRecord(EncodedRecord record) {
-    (record.isPositive() ? positiveLogits : negativeLogits).add(record.computeLogit(weights));
+    addLogit(record.isPositive(), record.computeLogit(weights));
+  }
+
+  /** Adds a record that another program has scored. */
+  public void addLogit(boolean isPositive, double logit) {
+    (isPositive ? positiveLogits : negativeLogits).add(logit);
   }
 
   /** Returns {@link Report#auc}. */

@@ -84,12 +84,7 @@ public record PrivateEvaluation(
           all.observedRate,
           predicted.value - predicted.margin,
           predicted.value + predicted.margin)) {
-        return Optional.of(
-            String.format(
-                Locale.ROOT,
-                "the mean predicted risk is %.3f, and the observed rate %.3f",
-                predicted.value,
-                all.observedRate.value));
+        return Optional.of(describeMeanRisk(predicted.value, all.observedRate.value));
       }
     }
     return all.calibration.stream()
@@ -106,8 +101,23 @@ public record PrivateEvaluation(
   }
 
   private static boolean isOutside(Estimate observed, double lowerBound, double upperBound) {
-    return (observed.value + observed.margin) * MAX_CALIBRATION_RATIO < lowerBound
-        || observed.value - observed.margin > upperBound * MAX_CALIBRATION_RATIO;
+    return areFarApart(
+        observed.value - observed.margin, observed.value + observed.margin, lowerBound, upperBound);
+  }
+
+  /** Returns whether one of two intervals is over 25% above the other. */
+  public static boolean areFarApart(
+      double firstLower, double firstUpper, double secondLower, double secondUpper) {
+    return firstUpper * MAX_CALIBRATION_RATIO < secondLower
+        || firstLower > secondUpper * MAX_CALIBRATION_RATIO;
+  }
+
+  public static String describeMeanRisk(float meanRisk, float observedRate) {
+    return String.format(
+        Locale.ROOT,
+        "the mean predicted risk is %.3f, and the observed rate %.3f",
+        meanRisk,
+        observedRate);
   }
 
   public String toJson() {

@@ -83,7 +83,7 @@ public final class EvaluationQuery {
   }
 
   /** Gives the same bits on every JVM, as the proof of sensitivity and audits require. */
-  static double computeProbability(double logit) {
+  public static double computeProbability(double logit) {
     return 1 / (1 + StrictMath.exp(-Math.clamp(logit, -MAX_LOGIT, MAX_LOGIT)));
   }
 

@@ -2,6 +2,8 @@ package org.nareva.model.patient;
 
 import static org.nareva.model.copies.TrainingCopy.requireValid;
 
+import java.util.Optional;
+import org.nareva.tensors.TensorInfo;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -43,7 +45,7 @@ public final class FeatureEncoding {
    * @param rareCodeCount the mean number of a row's rare codes
    * @param patientSize the mean row count of a row's patient
    */
-  record Totals(float baseRate, float rowCount, float rareCodeCount, float patientSize) {}
+  public record Totals(float baseRate, float rowCount, float rareCodeCount, float patientSize) {}
 
   final RoundLayout layout;
   final Totals totals;
@@ -159,15 +161,8 @@ public final class FeatureEncoding {
   public static FeatureEncoding readFrom(FloatTensors tensors, RoundLayout layout)
       throws InvalidTensorFileException {
     try {
-      ByteBuffer input =
-          ByteBuffer.wrap(
-              Base64.getDecoder().decode(tensors.metadata().getOrDefault(METADATA_KEY, "")));
-      var totals =
-          new Totals(
-              readFloat(input, 1e-5, 1 - 1e-5),
-              readFloat(input, 0, 1e15),
-              readFloat(input, 0, 1e5),
-              readFloat(input, 1, 1e5));
+      ByteBuffer input = decodeMetadata(tensors);
+      Totals totals = readTotals(input);
       int codeCount = input.getInt();
       requireValid(codeCount >= 0 && codeCount <= MAX_FREQUENT_CODE_COUNT, METADATA_KEY);
       int[] codes = new int[codeCount];
@@ -196,6 +191,27 @@ public final class FeatureEncoding {
     } catch (IllegalArgumentException | BufferUnderflowException _) {
       throw new InvalidTensorFileException("metadata " + METADATA_KEY + " is malformed");
     }
+  }
+
+  /** Returns nothing unless {@code model} has valid totals. */
+  public static Optional<Totals> findTotals(TensorInfo model) {
+    try {
+      return Optional.of(readTotals(decodeMetadata(model)));
+    } catch (InvalidTensorFileException | IllegalArgumentException | BufferUnderflowException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static ByteBuffer decodeMetadata(TensorInfo model) {
+    return ByteBuffer.wrap(Base64.getDecoder().decode(model.metadata().getOrDefault(METADATA_KEY, "")));
+  }
+
+  private static Totals readTotals(ByteBuffer input) throws InvalidTensorFileException {
+    return new Totals(
+              readFloat(input, 1e-5, 1 - 1e-5),
+              readFloat(input, 0, 1e15),
+              readFloat(input, 0, 1e5),
+              readFloat(input, 1, 1e5));
   }
 
   /** Includes the knots that scoring needs. */

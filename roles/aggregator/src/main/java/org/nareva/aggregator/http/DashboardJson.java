@@ -1,5 +1,6 @@
 package org.nareva.aggregator.http;
 
+import org.nareva.config.Optimizer;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.Collection;
@@ -70,7 +71,8 @@ record DashboardJson(
         .put("finished", status.finishCause() != null)
         .put(
             "has_evaluation",
-            roster.getSettings().records() != null
+            roster.getSettings().optimizer() == Optimizer.NEWTON
+                && roster.getSettings().records() != null
                 && roster.getSettings().records().evaluation() != null)
         .put("validation_problem", scores.problem());
     addLatestVersion(json);

@@ -191,8 +191,7 @@ public final class ModelPublisher {
       throw new RefusedException(
           Reason.MALFORMED, "task " + task.getTaskId() + " has a result, and no models");
     }
-    int dimension = task.getSettings().dimension();
-    long maxSize = Safetensors.computeMaxSize(dimension, Float.BYTES);
+    long maxSize = Safetensors.computeMaxSize(task.countModelValues(), Float.BYTES);
     if (request.hasFile() && (size < 1 || size > maxSize)) {
       throw new RefusedException(
           Reason.INVALID_MODEL, "the file has %d bytes, expected 1 to %d".formatted(size, maxSize));
@@ -250,7 +249,7 @@ public final class ModelPublisher {
       GroupState state, PublishRequest request, @Nullable Path file, VersionWriter versionWriter)
       throws IOException, InterruptedException {
     if (file != null) {
-      checkSupplied(state, request, file, versionWriter.getTaskRoster().getSettings());
+      checkSupplied(state, request, file, versionWriter.getTaskRoster());
     }
     return request.hasTaskDefinition()
         ? versionWriter.putTaskInitial(file).setTask(createInitialPosition(request))
@@ -259,18 +258,18 @@ public final class ModelPublisher {
             .setOrigin(Version.Origin.SUPPLIED);
   }
 
-  private void checkSupplied(GroupState state, PublishRequest request, Path file, Settings settings)
+  private void checkSupplied(GroupState state, PublishRequest request, Path file, Roster task)
       throws IOException, InterruptedException {
     if (!Blobs.toRef(BlobId.compute(file)).equals(request.getFile())) {
       throw new RefusedException(Reason.HASH_MISMATCH, "the file does not have the request's hash");
     }
     try (TensorFile model = TensorFile.open(file)) {
       model.requireFinite();
-      settings.requirePublishable(model);
+      task.getSettings().requirePublishable(model);
     } catch (InvalidTensorFileException e) {
       throw new RefusedException(Reason.INVALID_MODEL, String.valueOf(e.getMessage()));
     }
-    checkLayout(state, request, TensorFile.readInfo(file), settings.dimension());
+    checkLayout(state, request, TensorFile.readInfo(file), task.countModelValues());
   }
 
   private Version.Builder prepareRepublished(

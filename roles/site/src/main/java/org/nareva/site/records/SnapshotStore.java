@@ -287,11 +287,18 @@ public class SnapshotStore {
     Settings settings = config.getRoster().getSettings();
     RecordSchema schema = settings.records();
     boolean isByPatient = settings.unit() == PrivacyUnit.PATIENT;
+    Optional<String> ownPatientId =
+        Optional.ofNullable(declaration.patientId())
+            .or(() -> Optional.ofNullable(isByPatient && schema != null ? schema.patientId() : null))
+            .filter(_ -> config.getTrainer().isPresent());
+    if (config.getRoster().findEvaluation().isPresent()) {
+      return Optional.of(
+          new Target.Evaluation(Objects.requireNonNull(schema), ownPatientId.orElse(null)));
+    }
     if (config.getTrainer().isEmpty()) {
       return Optional.of(new Target.BuiltIn(Objects.requireNonNull(schema), isByPatient));
     }
-    return Optional.ofNullable(declaration.patientId())
-        .or(() -> Optional.ofNullable(isByPatient && schema != null ? schema.patientId() : null))
-        .map(Target.OwnTrainer::new);
+    return ownPatientId.map(
+        id -> new Target.OwnTrainer(id, schema == null ? null : schema.evaluation()));
   }
 }

@@ -1,5 +1,6 @@
 package org.nareva.site.storage;
 
+import org.nareva.config.Roster;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -54,12 +55,13 @@ public final class SiteStorage {
   }
 
   private long getVectorsSize() {
-    long vectorSize = (long) Float.BYTES * config.getRoster().getSettings().dimension();
+    Roster roster = config.getRoster();
+    long vectorSize = (long) Float.BYTES * Math.max(roster.getSettings().dimension(), roster.countModelValues());
     if (config.getTrainer().isEmpty()) {
       return vectorSize;
     }
     // The output is in F64 under the patient unit.
-    return (config.getRoster().getSettings().unit() == PrivacyUnit.PATIENT ? 3 : 2) * vectorSize;
+    return (roster.getSettings().unit() == PrivacyUnit.PATIENT ? 3 : 2) * vectorSize;
   }
 
   private boolean hasSpace(long size) {

@@ -5,6 +5,12 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.util.stream.IntStream;
+import org.nareva.model.heldout.ModelBundle;
+import org.nareva.site.training.TrainerProcess.OutputParser;
+import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.TensorInfo;
+import org.nareva.tensors.TensorLayout;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -55,10 +61,22 @@ public final class CommandTrainer implements StreamingTrainer {
   /** A trainer written for the hospital unit does not set it, and clips no patient. */
   private static final String PATIENT_SUM_KEY = "patient_sum";
 
+  /** With it, a scorer states that each score depends only on that patient's rows. */
+  private static final String PATIENT_SCORES_KEY = "patient_scores";
+
   private interface OutputCopier {
     /** Returns the metadata of the safetensors file {@code input}. */
     Map<String, String> copyValues(InputStream input, long size, FileChannel target)
         throws IOException;
+  }
+
+  private interface ParserFactory<T> {
+    /** Runs before the command, and reserves what the parser needs. */
+    OutputParser<T> createParser(RunDirectory run) throws IOException;
+  }
+
+  private interface SnapshotOpener {
+    Optional<Snapshot> openSnapshot() throws IOException;
   }
 
   private final NodeConfig node;
@@ -74,13 +92,24 @@ public final class CommandTrainer implements StreamingTrainer {
 
   public CommandTrainer(NodeConfig node, TrainerConfig config, SnapshotStore store)
       throws IOException {
+    this(node, config, () -> store.hasSource() ? Optional.of(store.openSnapshot()) : Optional.empty());
+  }
+
+  private CommandTrainer(NodeConfig node, TrainerConfig config, SnapshotOpener records)
+      throws IOException {
     this.node = node;
     this.config = config;
     directory = node.getTaskDirectory().resolve(DIRECTORY_NAME);
     DurableFiles.createDirectories(directory); // This can create the ledger's directory too.
     TrainerSandbox.requireSeparateRecords(node, config);
-    snapshot = store.hasSource() ? Optional.of(store.openSnapshot()) : Optional.empty();
+    snapshot = records.openSnapshot();
     sandbox = new TrainerSandbox(node, config, snapshot.map(Snapshot::directory));
+  }
+
+  /** Returns a command that can read only {@code records}, for {@link #scoreRows}. */
+  static CommandTrainer createScorer(NodeConfig node, TrainerConfig config, Snapshot records)
+      throws IOException {
+    return new CommandTrainer(node, config, () -> Optional.of(records));
   }
 
   /** Returns nothing if the site has no records, or names a pipe, a socket or a device. */
@@ -118,19 +147,44 @@ public final class CommandTrainer implements StreamingTrainer {
         runCommand(model, round, TimeBudget.createUnlimited(), Double.BYTES, copier), length);
   }
 
+  /** Returns the log-odds of each of the records' {@code rowCount} rows. Any may be NaN. */
+  double[] scoreRows(ModelBundle.Member model, long round, int rowCount)
+      throws IOException, InterruptedException {
+    return runCommand(
+        model.info(),
+        model.values(),
+        round,
+        TimeBudget.createUnlimited(),
+        _ -> (input, size) -> readScores(input, size, rowCount));
+  }
+
   /** Returns the file in which {@code copier} has stored values of {@code valueSize} bytes. */
   private FileChannel runCommand(
       TrainingInput model, long round, TimeBudget budget, int valueSize, OutputCopier copier)
       throws IOException, InterruptedException {
+    return runCommand(
+        model,
+        model.getValues(),
+        round,
+        budget,
+        run -> {
+          FileChannel update = createUpdateFile(run, model, valueSize);
+          return (input, size) -> readOutput(input, size, model, copier, update);
+        });
+  }
+
+  private <T> T runCommand(
+      TensorInfo model, FloatSource values, long round, TimeBudget budget, ParserFactory<T> parsers)
+      throws IOException, InterruptedException {
     try (var run = new RunDirectory(directory)) {
-      FileChannel update = prepareFiles(run, model, round, valueSize);
+      OutputParser<T> parser = prepareFiles(run, model, values, round, parsers);
       ProcessBuilder builder =
           createBuilder(sandbox.createCommand(run, TrainerProcess.wrapCommand(config.command())));
       builder.environment().putAll(createRunEnvironment(run, round, budget));
       return TrainerProcess.run(
               builder,
               getLogFile(node, round),
-              (input, size) -> readOutput(input, size, model, copier, update))
+              parser)
           .orElseThrow(() -> new IOException("the command wrote no regular file at NAREVA_OUTPUT"));
     } catch (IOException | InterruptedException e) {
       if (e instanceof TrainerSetupException && round != TrainerTrial.ROUND) {
@@ -160,12 +214,8 @@ public final class CommandTrainer implements StreamingTrainer {
     }
   }
 
-  /**
-   * Writes the input, and returns the file for the update. That has no name, and takes its space
-   * before the command starts, so that a full disk cannot fail the run.
-   */
-  private static FileChannel prepareFiles(
-      RunDirectory run, TrainingInput model, long round, int valueSize)
+  private static <T> OutputParser<T> prepareFiles(
+      RunDirectory run, TensorInfo model, FloatSource values, long round, ParserFactory<T> parsers)
       throws TrainerSetupException {
     try {
       run.createDirectory();
@@ -174,22 +224,31 @@ public final class CommandTrainer implements StreamingTrainer {
         run.deleteStaleSiblings();
       }
       try (OutputStream stream = Files.newOutputStream(run.getModelFile())) {
-        Safetensors.writeFloats(stream, model.layout(), model.metadata(), model.getValues());
+        Safetensors.writeFloats(stream, model.layout(), model.metadata(), values);
       }
-      FileChannel channel =
-          model.addResource(
-              FileChannel.open(
-                  run.getPath().resolve("update"), CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE));
-      long size = (long) valueSize * model.getValues().getLength();
-      ByteBuffer zeros = ByteBuffer.allocate(ChannelChunks.MAX_SIZE);
-      for (long position = 0; position < size; position += zeros.capacity()) {
-        zeros.clear().limit((int) Math.min(zeros.capacity(), size - position));
-        ChannelChunks.writeFully(channel, position, zeros);
-      }
-      return channel;
+      return parsers.createParser(run);
     } catch (IOException failure) {
       throw new TrainerSetupException(failure);
     }
+  }
+
+  /**
+   * The file has no name, and takes its space before the command starts, so that a full disk cannot
+   * fail the run.
+   */
+  private static FileChannel createUpdateFile(RunDirectory run, TrainingInput model, int valueSize)
+      throws IOException {
+    FileChannel channel =
+        model.addResource(
+            FileChannel.open(
+                run.getPath().resolve("update"), CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE));
+    long size = (long) valueSize * model.getValues().getLength();
+    ByteBuffer zeros = ByteBuffer.allocate(ChannelChunks.MAX_SIZE);
+    for (long position = 0; position < size; position += zeros.capacity()) {
+      zeros.clear().limit((int) Math.min(zeros.capacity(), size - position));
+      ChannelChunks.writeFully(channel, position, zeros);
+    }
+    return channel;
   }
 
   private ProcessBuilder createBuilder(List<String> command) {
@@ -209,6 +268,8 @@ public final class CommandTrainer implements StreamingTrainer {
     environment.put("HOME", config.environment().getOrDefault("HOME", scratch.toString()));
     environment.put("NAREVA_MODEL", run.getModelFile().toString());
     environment.put("NAREVA_OUTPUT", scratch.resolve("trained.safetensors").toString());
+    environment.put(
+        "NAREVA_MODE", node.getRoster().findEvaluation().isPresent() ? "score" : "train");
     environment.put("NAREVA_ROUND", Long.toString(round));
     long cutoffMillis = System.currentTimeMillis() + budget.getRemaining().toMillis();
     environment.put(
@@ -251,6 +312,24 @@ public final class CommandTrainer implements StreamingTrainer {
               + "; use nareva.run_patient_trainer");
     }
     return update;
+  }
+
+  private static double[] readScores(InputStream pipe, long size, int rowCount) throws IOException {
+    var input = new BufferedInputStream(pipe);
+    try {
+      if (Safetensors.peekLayout(input, size).equals(TensorLayout.ofVector("log_odds", rowCount))) {
+        FloatTensors scores = Safetensors.readFloats(input, size);
+        if (scores.metadata().containsKey(PATIENT_SCORES_KEY)) {
+          return IntStream.range(0, rowCount).mapToDouble(row -> scores.values()[row]).toArray();
+        }
+      }
+    } catch (InvalidTensorFileException _) {
+      // Reported below.
+    }
+    throw new IOException(
+        "with NAREVA_MODE=score, NAREVA_OUTPUT must have the tensor log_odds with one value for each row, and the metadata key "
+            + PATIENT_SCORES_KEY
+            + "; use nareva.run_patient_scorer");
   }
 
   /** Throws if {@code node} has an own trainer, and cannot write to that trainer's directory. */

@@ -255,6 +255,9 @@ public final class TrainerTrial {
 
   /** Returns the checked file of the trial's model, or nothing for the built-in model of zeros. */
   private static Optional<Path> findModelFile(NodeConfig config) throws IOException {
+    if (config.getRoster().getTaskKind().isOneRound()) {
+      return Optional.empty();
+    }
     int dimension = config.getRoster().getSettings().dimension();
     Path file = config.getTrainer().map(TrainerConfig::trialModel).orElse(null);
     if (file == null) {

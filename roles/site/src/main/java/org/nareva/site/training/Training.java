@@ -123,7 +123,7 @@ public final class Training implements AutoCloseable {
     lastModelRefused = true;
     try {
       TrainingInput model =
-          plan.trainer() instanceof StreamingTrainer
+          plan.trainer() instanceof StreamingTrainer || plan.trainer() instanceof ModelEvaluator
               ? TrainingInput.open(file)
               : TrainingInput.wrap(TrainingCopy.read(file, buffer.get()));
       try {
@@ -143,9 +143,14 @@ public final class Training implements AutoCloseable {
   private void checkModel(TrainingInput model) throws IOException {
     TensorNames names = TensorNames.parseMetadata(model.metadata());
     var _ = FrozenTensors.parse(model); // A failure during training would cost budget.
-    if (model.getValues().getLength() != dimension || !model.isFinite()) {
+    int length = config.getRoster().countModelValues();
+    if (model.getValues().getLength() != length || !model.isFinite()) {
       throw new RefusedException(
-          Reason.INVALID_MODEL, "the model does not consist of " + dimension + " finite values");
+          Reason.INVALID_MODEL, "the model does not consist of " + length + " finite values");
+    }
+    if (plan.trainer() instanceof ModelEvaluator evaluator) {
+      evaluator.checkBundle(model);
+      return;
     }
     if (!model.layout().equals(plan.layout()) || names.findDifference(plan.names()).isPresent()) {
       throw new RefusedException(LAYOUT_REFUSAL);
@@ -181,6 +186,12 @@ public final class Training implements AutoCloseable {
     Task<?> task;
     if (roster.getSettings().unit() == PrivacyUnit.HOSPITAL) {
       task = budget -> clipUpdate(model, TrainerTrial.ROUND, budget);
+    } else if (plan.trainer() instanceof ModelEvaluator evaluator) {
+      task =
+          _ -> {
+            evaluator.runTrial();
+            return true;
+          };
     } else if (trainer.isPresent()) {
       task =
           _ -> {
@@ -214,6 +225,10 @@ public final class Training implements AutoCloseable {
     }
     Task<RoundedUpdate> task =
         _ -> {
+          if (plan.trainer() instanceof ModelEvaluator evaluator) {
+            return Clipping.projectSparseSum(
+                evaluator.computeSum(model, spec.getRound()), calibration, config.getSelf());
+          }
           Optional<SumTrainer> trainer = plan.trainer().findSumTrainer();
           return trainer.isPresent()
               ? Clipping.projectSparseSum(

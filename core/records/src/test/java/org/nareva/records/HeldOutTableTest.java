@@ -1,0 +1,87 @@
+package org.nareva.records;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.records.TableImport.Target;
+
+class HeldOutTableTest {
+  @TempDir Path directory;
+
+  @Test
+  void ownTrainerAndItsEvaluationGetDisjointPatients() throws IOException {
+    var settings = new EvaluationSettings(0.3, Map.of());
+    String text =
+        IntStream.rangeClosed(1, 200)
+            .mapToObj(id -> "00%d,%d,F\n".formatted(id, id % 2))
+            .collect(Collectors.joining("", "id,died,sex\n", ""));
+
+    List<String> trained = readIds(importText(text, new Target.OwnTrainer("id", settings)));
+    List<String> evaluated = readIds(importTable(text, settings).readUnlabelled());
+
+    assertThat(evaluated).hasSizeBetween(40, 80).allMatch(settings::isHeldOut);
+    assertThat(trained).hasSize(200 - evaluated.size()).noneMatch(settings::isHeldOut);
+  }
+
+  @Test
+  void unlabelledRowsMatchTheIndicesOfTheLabelledOnes() throws IOException {
+    HeldOutTable table =
+        importTable(
+            "ID;Died;Sex\n7;1;F\n8;maybe;F\n9;0;M\n007;0;\"a,b\"\n",
+            new EvaluationSettings(1, Map.of("sex", List.of("F"))));
+    List<List<HeldOutTable.Row>> patients = new ArrayList<>(List.of(new ArrayList<>()));
+
+    table.forEachPatient(row -> patients.getLast().add(row), () -> patients.add(new ArrayList<>()));
+
+    assertThat(table.readUnlabelled().getRecordsPath())
+        .hasContent("nareva_patient,ID,Sex\n7,7,F\n9,9,M\n7,007,\"a,b\"\n");
+    assertThat(patients)
+        .containsExactlyInAnyOrder(
+            List.of(new HeldOutTable.Row(0, true, 0b11), new HeldOutTable.Row(2, false, 0b1)),
+            List.of(new HeldOutTable.Row(1, false, 0b1)),
+            List.of());
+  }
+
+  @Test
+  void exportWithoutTheLabelIsRejectedAndOneWithoutRowsIsNot() throws IOException {
+    var settings = new EvaluationSettings(1, Map.of());
+
+    assertThatThrownBy(() -> importTable("id,sex\n7,F\n", settings)).hasMessageContaining("died");
+    assertThat(importTable("id,died\n", settings).getRowCount()).isZero();
+  }
+
+  private HeldOutTable importTable(String text, EvaluationSettings settings) throws IOException {
+    RecordSchema schema =
+        RecordSchema.fromJson(
+            "died", null, null, null, null, null, null, RecordSchema.LATEST_ENCODING, "id", settings);
+    return new HeldOutTable(importText(text, new Target.Evaluation(schema, "id")), schema);
+  }
+
+  private Snapshot importText(String text, Target target) throws IOException {
+    return TableImport.importTable(
+            new RecordsInput.File(Files.writeString(directory.resolve("export.csv"), text)),
+            Declaration.NONE,
+            target,
+            ReadMode.UNATTENDED,
+            Files.createTempDirectory(directory, "snapshot"),
+            _ -> {})
+        .snapshot();
+  }
+
+  private static List<String> readIds(Snapshot snapshot) throws IOException {
+    return Files.readAllLines(snapshot.getRecordsPath()).stream()
+        .skip(1)
+        .map(line -> line.substring(0, line.indexOf(',')))
+        .toList();
+  }
+}
