@@ -1,6 +1,5 @@
 package org.nareva.cli;
 
-import org.nareva.cli.evaluate.EvaluationCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -14,6 +13,7 @@ import org.nareva.cli.doctor.DoctorCommand;
 import org.nareva.cli.enrolment.EnrolCommand;
 import org.nareva.cli.enrolment.InitCommand;
 import org.nareva.cli.enrolment.RosterCommand;
+import org.nareva.cli.evaluate.EvaluationCommand;
 import org.nareva.cli.ledger.LedgerCommand;
 import org.nareva.cli.ledger.PrivacyCommand;
 import org.nareva.cli.model.ModelCommand;

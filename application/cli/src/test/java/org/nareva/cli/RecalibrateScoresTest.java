@@ -22,7 +22,8 @@ class RecalibrateScoresTest {
         Files.writeString(
             directory.resolve("scores.csv"),
             "Probability;logit;Died\n"
-                + ("0,2;-1,386294;no\n".repeat(9) + "0,2;-1,386294;yes\n0,5;0;yes\n0,5;0;no\n").repeat(50));
+                + ("0,2;-1,386294;no\n".repeat(9) + "0,2;-1,386294;yes\n0,5;0;yes\n0,5;0;no\n")
+                    .repeat(50));
     Path output = directory.resolve("line.json");
     for (String option : new String[] {"--probability=probability", "--log-odds=logit"}) {
       CommandResult result =

@@ -194,12 +194,12 @@ public final class ServerOptimizer {
   public static TensorInfo inheritInfo(TensorInfo model) {
     Map<String, String> inherited = new HashMap<>(model.metadata());
     Set<String> keys =
-            Set.of(
-                TensorNames.TIES_KEY,
-                TensorNames.ORDER_KEY,
-                FrozenTensors.METADATA_KEY,
-                RunPlan.METADATA_KEY,
-                FeatureMap.METADATA_KEY);
+        Set.of(
+            TensorNames.TIES_KEY,
+            TensorNames.ORDER_KEY,
+            FrozenTensors.METADATA_KEY,
+            RunPlan.METADATA_KEY,
+            FeatureMap.METADATA_KEY);
     inherited.keySet().removeIf(key -> !keys.contains(key) && !key.startsWith(BUNDLE_PREFIX));
     return TensorInfo.of(model.layout(), inherited);
   }

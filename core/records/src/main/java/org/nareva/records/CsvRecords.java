@@ -185,7 +185,8 @@ public final class CsvRecords implements RecordSource {
                       record,
                       features,
                       cells.subList(0, features.size()),
-                      cells.subList(firstExtra, cells.size()), fields));
+                      cells.subList(firstExtra, cells.size()),
+                      fields));
               summary.addRecord(record);
             } catch (InvalidCellException e) {
               skipRow.accept(

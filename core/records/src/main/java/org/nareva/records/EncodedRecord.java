@@ -1,8 +1,8 @@
 package org.nareva.records;
 
-import java.util.function.IntToDoubleFunction;
 import java.io.InterruptedIOException;
 import java.util.Arrays;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.IntUnaryOperator;
 
 /**

@@ -77,9 +77,7 @@ final class PatientGrouper {
 
   private static int[] createRow(EncodedRecord source, String patientId) {
     int[] row = new int[FEATURES_INDEX + 2 * source.getFeatureCount()];
-    hashId(patientId)
-        .asIntBuffer()
-        .get(row, 0, KEY_LENGTH);
+    hashId(patientId).asIntBuffer().get(row, 0, KEY_LENGTH);
     row[LABEL_INDEX] = source.isPositive() ? 1 : 0;
     row[GROUPS_INDEX] = source.getEvaluationGroups();
     for (int feature = 0; feature < source.getFeatureCount(); feature++) {

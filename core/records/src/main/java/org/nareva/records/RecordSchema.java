@@ -293,7 +293,8 @@ public record RecordSchema(
 
   public boolean hasSameLabel(RecordSchema other) {
     return Stream.of("label", "positive_values", "negative_values")
-        .allMatch(key -> Objects.equals(normalizeValues().get(key), other.normalizeValues().get(key)));
+        .allMatch(
+            key -> Objects.equals(normalizeValues().get(key), other.normalizeValues().get(key)));
   }
 
   private Map<String, Object> normalizeValues() {

@@ -99,8 +99,9 @@ public final class TableImport {
     Result result;
     try (Writer tableWriter = openWriter(directory.resolve(Snapshot.TABLE_NAME));
         Writer skippedWriter = openWriter(directory.resolve(Snapshot.SKIPPED_ROWS_NAME))) {
-      result = new TableImport(input, declaration, mode, progress, tableWriter, skippedWriter)
-          .writeSnapshot(target, directory);
+      result =
+          new TableImport(input, declaration, mode, progress, tableWriter, skippedWriter)
+              .writeSnapshot(target, directory);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -198,7 +199,8 @@ public final class TableImport {
     List<Column> checked = new ArrayList<>(List.of(new Column(patientId, ColumnType.PATIENT_ID)));
     numberColumns.forEach(name -> checked.add(new Column(name, ColumnType.NUMBER)));
     RowSource.listMissingColumns(
-            checked.stream().map(Column::name).toList(), List.copyOf(new TreeSet<>(declaration.columns().keySet())))
+            checked.stream().map(Column::name).toList(),
+            List.copyOf(new TreeSet<>(declaration.columns().keySet())))
         .forEach(name -> checked.add(new Column(name, declaration.getRules(name).resolveType())));
     try (var table = RecordTable.open(input, declaration, null, checked, mode)) {
       List<Column> columns = new ArrayList<>();

@@ -63,7 +63,16 @@ class HeldOutTableTest {
   private HeldOutTable importTable(String text, EvaluationSettings settings) throws IOException {
     RecordSchema schema =
         RecordSchema.fromJson(
-            "died", null, null, null, null, null, null, RecordSchema.LATEST_ENCODING, "id", settings);
+            "died",
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            RecordSchema.LATEST_ENCODING,
+            "id",
+            settings);
     return new HeldOutTable(importText(text, new Target.Evaluation(schema, "id")), schema);
   }
 

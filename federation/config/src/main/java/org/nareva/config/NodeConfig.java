@@ -1,6 +1,5 @@
 package org.nareva.config;
 
-import org.nareva.model.heldout.ModelEvaluation;
 import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.nareva.model.heldout.ModelEvaluation;
 import org.nareva.protocol.v1.Signed;
 
 /**

@@ -2,7 +2,6 @@ package org.nareva.config;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
-import org.nareva.model.heldout.ModelEvaluation;
 import com.google.common.base.Supplier;
 import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
@@ -20,6 +19,7 @@ import java.util.TreeSet;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.analysis.Analysis;
+import org.nareva.model.heldout.ModelEvaluation;
 import org.nareva.privacy.SizeClasses;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Revocation;

@@ -1,10 +1,10 @@
 package org.nareva.config;
 
-import org.nareva.model.heldout.ModelEvaluation;
-import org.nareva.model.heldout.EvaluationRequest;
 import java.util.List;
 import java.util.Locale;
 import org.nareva.model.analysis.Analysis;
+import org.nareva.model.heldout.EvaluationRequest;
+import org.nareva.model.heldout.ModelEvaluation;
 import tools.jackson.databind.JsonNode;
 
 /**

@@ -1,6 +1,5 @@
 package org.nareva.site;
 
-import org.nareva.site.training.ModelEvaluator;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -44,6 +43,7 @@ import org.nareva.site.storage.PlatformTask;
 import org.nareva.site.storage.SiteStorage;
 import org.nareva.site.storage.StorageMonitor;
 import org.nareva.site.training.CommandTrainer;
+import org.nareva.site.training.ModelEvaluator;
 import org.nareva.site.training.StreamingTrainer;
 import org.nareva.site.training.TrainerRetrial;
 import org.nareva.site.training.Training;

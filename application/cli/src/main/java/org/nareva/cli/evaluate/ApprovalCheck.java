@@ -1,7 +1,5 @@
 package org.nareva.cli.evaluate;
 
-import org.nareva.config.PrivacyUnit;
-import org.nareva.client.status.TaskSummary;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -15,8 +13,10 @@ import org.nareva.cli.common.ClientOptions;
 import org.nareva.cli.common.TaskOptions;
 import org.nareva.cli.model.ModelDownload;
 import org.nareva.cli.task.ResultCommand;
+import org.nareva.client.status.TaskSummary;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Optimizer;
+import org.nareva.config.PrivacyUnit;
 import org.nareva.config.Roster;
 import org.nareva.config.Settings;
 import org.nareva.config.TaskKind;
@@ -50,16 +50,20 @@ public final class ApprovalCheck {
     }
     List<String> taskIds =
         options.fetchStatus(config.selectFirstTask()).tasks().stream()
-            .filter(task -> task.kind().equals(TaskKind.EVALUATION.toString()) && task.latestVersion() > 0)
+            .filter(
+                task ->
+                    task.kind().equals(TaskKind.EVALUATION.toString()) && task.latestVersion() > 0)
             .map(TaskSummary::id)
             .toList();
-    if (taskIds.isEmpty() && (settings.optimizer() != Optimizer.NEWTON || records.evaluation() == null)) {
+    if (taskIds.isEmpty()
+        && (settings.optimizer() != Optimizer.NEWTON || records.evaluation() == null)) {
       return check;
     }
     Path directory = Files.createTempDirectory("nareva-model");
     try {
       Path file = directory.resolve("model.safetensors");
-      var _ = ModelDownload.saveWeights(config, OptionalLong.of(version), file, options.getTimeout());
+      var _ =
+          ModelDownload.saveWeights(config, OptionalLong.of(version), file, options.getTimeout());
       PrivateEvaluation.findInFile(file).ifPresent(check::addOwnEvaluation);
       try (TensorFile model = TensorFile.open(file)) {
         String digest = ModelBundle.computeDigest(model);
@@ -94,14 +98,18 @@ public final class ApprovalCheck {
       NodeConfig config, ClientOptions options, String taskId, String digest, RecordSchema records)
       throws IOException, InterruptedException {
     Roster task = TaskOptions.selectTask(config, taskId, options.getTimeout()).getRoster();
-    List<EvaluationRequest.Model> models = task.findEvaluation().orElseThrow().getRequest().models();
+    List<EvaluationRequest.Model> models =
+        task.findEvaluation().orElseThrow().getRequest().models();
     int index = models.stream().map(EvaluationRequest.Model::digest).toList().indexOf(digest);
     if (index < 0 || !records.hasSameLabel(Objects.requireNonNull(task.getSettings().records()))) {
       return;
     }
-    var result = EvaluationResult.parse(ResultCommand.fetchResult(config, taskId, options.getTimeout()));
+    var result =
+        EvaluationResult.parse(ResultCommand.fetchResult(config, taskId, options.getTimeout()));
     hasMeasuredCalibration |= result.hasMeasuredCalibration(index);
-    result.findMiscalibration(index).ifPresent(problem -> miscalibrations.add(problem + " in task " + taskId));
+    result
+        .findMiscalibration(index)
+        .ifPresent(problem -> miscalibrations.add(problem + " in task " + taskId));
     result
         .findAucDeficit(index)
         .ifPresent(

@@ -55,7 +55,8 @@ record Candidate(Path file, EvaluationRequest.Model model, double heldOutFractio
     NodeConfig task =
         matcher.group(1) == null
             ? config
-            : TaskOptions.selectTask(config.selectFirstTask(), Task.parseName(matcher.group(1)), timeout);
+            : TaskOptions.selectTask(
+                config.selectFirstTask(), Task.parseName(matcher.group(1)), timeout);
     String taskName = Task.formatName(task.getRoster().getTaskId());
     if (task.getRoster().getTaskKind().isOneRound()) {
       throw new IllegalArgumentException("task " + taskName + " has a result, and no models");

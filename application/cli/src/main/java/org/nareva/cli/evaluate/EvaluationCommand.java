@@ -86,7 +86,8 @@ public final class EvaluationCommand implements Callable<Integer> {
   @Option(
       names = "--expect-records",
       paramLabel = "COUNT",
-      description = "Evaluated records at all sites, for the forecast. Default: as above, or examples.")
+      description =
+          "Evaluated records at all sites, for the forecast. Default: as above, or examples.")
   @Nullable Long expectedRecordCount;
 
   @Option(
@@ -105,7 +106,8 @@ public final class EvaluationCommand implements Callable<Integer> {
         "the hospital unit holds out no patients; each hospital can run 'nareva model evaluate' on its own records");
     RecordSchema records = settings.records();
     if (records == null || config.getRoster().getTaskKind().isOneRound()) {
-      throw new ConfigException("an evaluation needs a training task whose [records] name the label");
+      throw new ConfigException(
+          "an evaluation needs a training task whose [records] name the label");
     }
     Map<String, List<String>> valuesByColumn = parseSubgroups();
     Path directory = Files.createTempDirectory("nareva-evaluation");
@@ -127,7 +129,9 @@ public final class EvaluationCommand implements Callable<Integer> {
               "evaluation",
               settings
                   .forEvaluation(
-                      new ModelEvaluation(request, evaluated).getLength(), evaluated, bundle.sha256())
+                      new ModelEvaluation(request, evaluated).getLength(),
+                      evaluated,
+                      bundle.sha256())
                   .forOneRound(oneRound.getShare(DEFAULT_SHARE)),
               bundle,
               request.toJson());
@@ -177,10 +181,11 @@ public final class EvaluationCommand implements Callable<Integer> {
     for (Candidate candidate : candidates.reversed()) {
       RecordSchema trained = candidate.model().records();
       Optional<FeatureEncoding.Totals> totals =
-FeatureEncoding.findTotals(TensorFile.readInfo(candidate.file()));
+          FeatureEncoding.findTotals(TensorFile.readInfo(candidate.file()));
       if (trained != null && totals.isPresent()) {
         // This omits at most an eighth of the records, whatever the patients' sizes.
-        limit = Math.clamp(2.0 * totals.get().patientSize() - 1, 1, EvaluationRequest.MAX_RECORD_LIMIT);
+        limit =
+            Math.clamp(2.0 * totals.get().patientSize() - 1, 1, EvaluationRequest.MAX_RECORD_LIMIT);
         recordCount =
             Math.round(
                 totals.get().rowCount()

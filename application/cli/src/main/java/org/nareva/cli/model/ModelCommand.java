@@ -15,7 +15,8 @@ import picocli.CommandLine.Command;
       PublishCommand.Republish.class,
       PublishCommand.Approve.class,
       FinetuneCommand.class,
-      RecalibrateCommand.class, RecalibrateScoresCommand.class,
+      RecalibrateCommand.class,
+      RecalibrateScoresCommand.class,
       ExportCommand.class,
       DeclareModelCommand.class
     })

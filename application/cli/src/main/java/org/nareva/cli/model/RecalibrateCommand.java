@@ -51,7 +51,8 @@ final class RecalibrateCommand extends ScoringCommand {
   static CalibrationLine fitLine(Evaluation evaluation, boolean interceptOnly, Path file)
       throws InvalidRecordsException {
     Evaluation.Report report = evaluation.createReport();
-    int minorityCount = Math.min(report.positiveCount(), report.recordCount() - report.positiveCount());
+    int minorityCount =
+        Math.min(report.positiveCount(), report.recordCount() - report.positiveCount());
     if (minorityCount < FineTuning.MIN_OUTCOME_COUNT) {
       throw new InvalidRecordsException(
           file,

@@ -83,12 +83,14 @@ final class RecalibrateScoresCommand implements Callable<Integer> {
         Objects.requireNonNullElse(
             logitColumn, Objects.requireNonNullElse(probabilityColumn, "probability"));
     RecordSchema schema =
-        RecordSchema.create(labelColumn, positiveValues, negativeValues, null, List.of(column), null);
+        RecordSchema.create(
+            labelColumn, positiveValues, negativeValues, null, List.of(column), null);
     var evaluation = new Evaluation(new float[0]);
     CsvSummary summary =
         new CsvRecords(file, schema, FeatureMap.createRaw(1, schema))
             .readRecords(
-                record -> evaluation.addLogit(record.isPositive(), readLogit(record, column)), _ -> {});
+                record -> evaluation.addLogit(record.isPositive(), readLogit(record, column)),
+                _ -> {});
     for (String message : summary.listWarnings()) {
       spec.commandLine().getErr().println(Output.toSingleLine(file + ": " + message));
     }
@@ -97,7 +99,9 @@ final class RecalibrateScoresCommand implements Callable<Integer> {
       JsonMapper json = JsonMapper.shared();
       byte[] content =
           json.writeValueAsBytes(
-              json.createObjectNode().put("intercept", line.intercept()).put("slope", line.slope()));
+              json.createObjectNode()
+                  .put("intercept", line.intercept())
+                  .put("slope", line.slope()));
       OutputFiles.write(output, stream -> stream.write(content));
     }
     spec.commandLine()
@@ -118,7 +122,9 @@ final class RecalibrateScoresCommand implements Callable<Integer> {
                   file,
                   record.getPosition(),
                   column,
-                  logitColumn == null ? "a number from 0 to 1; for log-odds, pass --log-odds" : "a number"));
+                  logitColumn == null
+                      ? "a number from 0 to 1; for log-odds, pass --log-odds"
+                      : "a number"));
     }
     if (logitColumn != null) {
       return score;

@@ -38,9 +38,12 @@ class EvaluationOnRequestTest {
   void comparesAFileWithAVersionAndBlocksItsApproval() throws Exception {
     try (var federation = new TaskFederation(directory, "patient", List.of(8), 1)) {
       TaskFederation.joinTask(federation.path, "evaluation-*", "--share", 0.5);
-      RecordSchema schema = federation.nodes.directory.loadNode(SITE_ID).getRoster().getSettings().records();
+      RecordSchema schema =
+          federation.nodes.directory.loadNode(SITE_ID).getRoster().getSettings().records();
       Path file = writeWardModel(schema, ModelDescription.Privacy.PUBLIC);
-      Object[] request = {file, "--against", 0, "--by", "age=30,99", "--share", 0.5, "--record-limit", 1};
+      Object[] request = {
+        file, "--against", 0, "--by", "age=30,99", "--share", 0.5, "--record-limit", 1
+      };
 
       CommandResult unconfirmed = runEvaluation(federation, request);
       assertThat(unconfirmed.status()).isNotZero();
@@ -49,17 +52,26 @@ class EvaluationOnRequestTest {
 
       JsonNode result = requireResult(federation, request);
       long heldOutCount =
-          IntStream.range(0, 2100).filter(id -> EvaluationSettings.DEFAULT.isHeldOut("" + id)).count();
-      assertThat(findEstimate(result, "records", "all").asDouble()).isCloseTo(8.0 * heldOutCount, within(12.0));
+          IntStream.range(0, 2100)
+              .filter(id -> EvaluationSettings.DEFAULT.isHeldOut("" + id))
+              .count();
+      assertThat(findEstimate(result, "records", "all").asDouble())
+          .isCloseTo(8.0 * heldOutCount, within(12.0));
       assertThat(findEstimate(result, "auc", "all").asDouble()).isCloseTo(WARD_AUC, within(0.1));
-      assertThat(findEstimate(result, "baseline_auc", "all").asDouble()).isCloseTo(0.5, within(0.02));
-      assertThat(findEstimate(result, "baseline_mean_risk", "all").asDouble()).isCloseTo(0.5, within(0.01));
+      assertThat(findEstimate(result, "baseline_auc", "all").asDouble())
+          .isCloseTo(0.5, within(0.02));
+      assertThat(findEstimate(result, "baseline_mean_risk", "all").asDouble())
+          .isCloseTo(0.5, within(0.01));
       assertThat(findEstimate(result, "mean_risk", "age = 30").asDouble()).isBetween(0.5, 0.73);
       assertThat(findEstimate(result, "auc", "age = 99").isNull()).isTrue();
-      assertThat(federation.fetchJson("national-0", "/v1/models/latest").get("version").asInt()).isZero();
+      assertThat(federation.fetchJson("national-0", "/v1/models/latest").get("version").asInt())
+          .isZero();
 
       assertThat(requireResult(federation, request)).isEqualTo(result);
-      assertThat(federation.listPaidTasks(SITE_ID)).singleElement().asString().startsWith("evaluation-");
+      assertThat(federation.listPaidTasks(SITE_ID))
+          .singleElement()
+          .asString()
+          .startsWith("evaluation-");
 
       federation.requireSuccess("model", "publish", file);
       assertThat(federation.runAsOperator("model", "approve", 1).err())
@@ -68,8 +80,10 @@ class EvaluationOnRequestTest {
       federation.requireAudit("audit.json");
 
       Path unnoised = writeWardModel(schema, ModelDescription.Privacy.UNNOISED);
-      assertThat(runEvaluation(federation, unnoised, "--yes").err()).contains("must stay at its site");
-      assertThat(runEvaluation(federation, 0, "--by", "id=7", "--yes").err()).contains("patient id");
+      assertThat(runEvaluation(federation, unnoised, "--yes").err())
+          .contains("must stay at its site");
+      assertThat(runEvaluation(federation, 0, "--by", "id=7", "--yes").err())
+          .contains("patient id");
       assertThat(runEvaluation(federation, 0, "--by", "age", "--yes").err()).contains("sex=F,M");
       assertThat(runEvaluation(federation, "newest", "--yes").err()).contains("neither a file");
     }
@@ -97,7 +111,8 @@ class EvaluationOnRequestTest {
         String siteId = "region-0-site-" + index;
         Path policy = federation.nodes.directory.getNodeFile(siteId).resolveSibling("policy.toml");
         federation.nodes.stopNode(siteId);
-        Files.writeString(policy, "trust_trainer_clipping = " + (index < 8) + "\n" + Files.readString(policy));
+        Files.writeString(
+            policy, "trust_trainer_clipping = " + (index < 8) + "\n" + Files.readString(policy));
         Files.writeString(
             policy,
             """
@@ -115,7 +130,8 @@ class EvaluationOnRequestTest {
 
       assertThat(result.get("site_count").asInt()).isEqualTo(8);
       assertThat(findEstimate(result, "auc", "all").asDouble()).isCloseTo(WARD_AUC, within(0.005));
-      assertThat(findEstimate(result, "calibration_slope", "all").asDouble()).isCloseTo(1, within(0.05));
+      assertThat(findEstimate(result, "calibration_slope", "all").asDouble())
+          .isCloseTo(1, within(0.05));
       assertThat(findEstimate(result, "mean_risk", "all").asDouble()).isCloseTo(0.2, within(0.005));
       assertThat(result.get("notes").toString()).contains("No patient is held out");
       assertThat(federation.listPaidTasks("region-0-site-8")).isEmpty();
@@ -145,13 +161,16 @@ class EvaluationOnRequestTest {
   private static CommandResult runEvaluation(TaskFederation federation, Object... arguments) {
     return runCommand(
         Stream.concat(
-                Stream.of("evaluate", federation.path, "--timeout=120", "--wait=150"), Stream.of(arguments))
+                Stream.of("evaluate", federation.path, "--timeout=120", "--wait=150"),
+                Stream.of(arguments))
             .toArray());
   }
 
   private static JsonNode requireResult(TaskFederation federation, Object... arguments) {
     CommandResult result =
-        runEvaluation(federation, Stream.concat(Stream.of(arguments), Stream.of("--yes", "--json")).toArray());
+        runEvaluation(
+            federation,
+            Stream.concat(Stream.of(arguments), Stream.of("--yes", "--json")).toArray());
     assertThat(result.status()).as(result.err()).isZero();
     return result.parseJson();
   }

@@ -448,7 +448,7 @@ final class InProcessFederation implements AutoCloseable {
                         .computeIfAbsent(id, _ -> new int[length]);
                 // Another task's release can be longer than the first task's.
                 if (masked.start() + masked.count() <= length) {
-                System.arraycopy(masked.values(), 0, release, masked.start(), masked.count());
+                  System.arraycopy(masked.values(), 0, release, masked.start(), masked.count());
                 }
               }
             });

@@ -19,8 +19,8 @@ public final class BuiltInScorer {
   }
 
   /** Returns each row's log-odds. */
-  public static double[] scoreRows(HeldOutTable table, RecordSchema schema, ModelBundle.Member model)
-      throws IOException {
+  public static double[] scoreRows(
+      HeldOutTable table, RecordSchema schema, ModelBundle.Member model) throws IOException {
     var scorer = new BuiltInScorer(model.values());
     try {
       return table.scoreRows(

@@ -155,7 +155,8 @@ final class GroupEstimator {
         createEstimate(
             mean,
             computeNoiseVariance(model, linearization)
-                + Math.max(maxSamplingVariance + bias * bias, computeRecordsVariance(meanSquares, 1))));
+                + Math.max(
+                    maxSamplingVariance + bias * bias, computeRecordsVariance(meanSquares, 1))));
   }
 
   /** Ties count half. */
@@ -191,7 +192,9 @@ final class GroupEstimator {
     double[] meanSquares = {
       computeMeanSquare(model, statistic, 0), computeMeanSquare(model, statistic, 1)
     };
-    return computeNoiseVariance(model, statistic) + computeRecordsVariance(meanSquares, RANK_BIAS_FACTOR) + statistic.binningBias() * statistic.binningBias();
+    return computeNoiseVariance(model, statistic)
+        + computeRecordsVariance(meanSquares, RANK_BIAS_FACTOR)
+        + statistic.binningBias() * statistic.binningBias();
   }
 
   private double computeNoiseVariance(int model, Linearization statistic) {

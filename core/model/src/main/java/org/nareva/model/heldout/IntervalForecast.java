@@ -43,7 +43,8 @@ final class IntervalForecast {
       ScoreLayout layout, EvaluationSettings settings, long recordCount, double deviation) {
     var forecast = new IntervalForecast(layout, deviation);
     List<List<String>> rows = new ArrayList<>();
-    rows.add(new ArrayList<>(List.of("GROUP", "IF RECORDS", "IF RATE", "AUC", "MEAN RISK", "SLOPE")));
+    rows.add(
+        new ArrayList<>(List.of("GROUP", "IF RECORDS", "IF RATE", "AUC", "MEAN RISK", "SLOPE")));
     if (layout.isPaired()) {
       rows.getFirst().add("AUC DIFFERENCE");
     }
@@ -54,7 +55,8 @@ final class IntervalForecast {
           .forEach(
               (column, values) -> {
                 if (!values.isEmpty()) {
-                  rows.add(forecast.createRow("each " + column, 1, count / Math.max(2, values.size())));
+                  rows.add(
+                      forecast.createRow("each " + column, 1, count / Math.max(2, values.size())));
                 }
               });
     }

@@ -81,18 +81,21 @@ public final class ModelBundle {
     int start = 0;
     for (TensorLayout.Tensor tensor : bundle.layout().tensors()) {
       if (tensor.name().startsWith(prefix)) {
-        tensors.add(new TensorLayout.Tensor(tensor.name().substring(prefix.length()), tensor.shape()));
+        tensors.add(
+            new TensorLayout.Tensor(tensor.name().substring(prefix.length()), tensor.shape()));
       } else if (tensors.isEmpty()) {
         start += tensor.getValueCount();
       }
     }
     Map<String, String> metadata = new HashMap<>();
-    bundle.metadata().forEach(
-        (key, value) -> {
-          if (key.startsWith(prefix)) {
-            metadata.put(key.substring(prefix.length()), value);
-          }
-        });
+    bundle
+        .metadata()
+        .forEach(
+            (key, value) -> {
+              if (key.startsWith(prefix)) {
+                metadata.put(key.substring(prefix.length()), value);
+              }
+            });
     var layout = new TensorLayout(tensors);
     return new Member(
         TensorInfo.of(layout, metadata), new Slice(values, start, layout.getValueCount()));
@@ -101,7 +104,8 @@ public final class ModelBundle {
   /** Returns a SHA-256, in hex, that a file shares with the version that is published from it. */
   public static String computeDigest(TensorFile model) throws IOException {
     try (var output =
-        new DigestOutputStream(OutputStream.nullOutputStream(), MessageDigest.getInstance("SHA-256"))) {
+        new DigestOutputStream(
+            OutputStream.nullOutputStream(), MessageDigest.getInstance("SHA-256"))) {
       ModelFile.writeCanonical(output, model, /* description= */ null);
       return HexFormat.of().formatHex(output.getMessageDigest().digest());
     } catch (NoSuchAlgorithmException e) {

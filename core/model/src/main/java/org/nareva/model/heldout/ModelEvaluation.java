@@ -24,7 +24,10 @@ public final class ModelEvaluation implements Analysis {
 
   /** A row of the result for each group. Its true value is in {@code [min, max]}. */
   private record Statistic(
-      String name, double min, double max, Function<GroupEstimator, Optional<Estimate>> estimator) {}
+      String name,
+      double min,
+      double max,
+      Function<GroupEstimator, Optional<Estimate>> estimator) {}
 
   private final EvaluationRequest request;
   private final EvaluationSettings settings;
@@ -104,7 +107,10 @@ public final class ModelEvaluation implements Analysis {
       statistics.addAll(
           List.of(
               new Statistic(
-                  qualifyName(EvaluationResult.AUC, model), 0, 1, group -> group.estimateAuc(model)),
+                  qualifyName(EvaluationResult.AUC, model),
+                  0,
+                  1,
+                  group -> group.estimateAuc(model)),
               new Statistic(
                   qualifyName(EvaluationResult.MEAN_RISK, model),
                   0,

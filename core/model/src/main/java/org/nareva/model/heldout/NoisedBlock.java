@@ -56,7 +56,8 @@ final class NoisedBlock {
     double divisor = Math.max(1, count);
     designEffect =
         1 + Math.clamp(readSum(ScoreLayout.PAIRS, 0.5) / divisor, 0, layout.getMaxPairCount(block));
-    // A limit of k records omits at most 1 / (4 k - 2) of the pairs, and k is about 2/3 of their cap.
+    // A limit of k records omits at most 1 / (4 k - 2) of the pairs, and k is about 2/3 of their
+    // cap.
     double maxOmitted = readSum(ScoreLayout.PAIRS, 0) / (2.5 * layout.getMaxPairCount(block));
     omittedCount =
         Math.max(

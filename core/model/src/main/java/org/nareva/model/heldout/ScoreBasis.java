@@ -62,7 +62,8 @@ final class ScoreBasis {
     double[] lower = ENCODER[bin];
     double[] upper = ENCODER[bin + 1];
     for (int coordinate = 0; coordinate < LENGTH; coordinate++) {
-      target[start + coordinate] += lowerWeight * lower[coordinate] + upperWeight * upper[coordinate];
+      target[start + coordinate] +=
+          lowerWeight * lower[coordinate] + upperWeight * upper[coordinate];
     }
   }
 

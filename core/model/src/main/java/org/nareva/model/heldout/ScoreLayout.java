@@ -16,7 +16,9 @@ record ScoreLayout(
     int groupCount, int columnCount, boolean isPaired, double recordLimit, double outcomeRate) {
   static final int RECORDS = 0;
 
-  /** For each record, its patient's other records in the block. They raise the sampling variance. */
+  /**
+   * For each record, its patient's other records in the block. They raise the sampling variance.
+   */
   static final int PAIRS = 1;
 
   /** The records that clipping has removed. */
@@ -44,7 +46,9 @@ record ScoreLayout(
     return DIFFERENCE_START + (isPaired ? ScoreBasis.LENGTH : 0);
   }
 
-  /** Block {@code 2 * group + 1} has the group's positive records, and the one before the others. */
+  /**
+   * Block {@code 2 * group + 1} has the group's positive records, and the one before the others.
+   */
   static int getBlock(int group, boolean isPositive) {
     return 2 * group + (isPositive ? 1 : 0);
   }

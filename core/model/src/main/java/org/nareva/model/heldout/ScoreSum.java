@@ -7,12 +7,12 @@ import static org.nareva.model.heldout.ScoreLayout.OMITTED;
 import static org.nareva.model.heldout.ScoreLayout.PAIRS;
 import static org.nareva.model.heldout.ScoreLayout.RECORDS;
 
-import java.util.List;
-import org.nareva.records.HeldOutTable;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.nareva.privacy.PatientSum;
 import org.nareva.privacy.SiteSum;
+import org.nareva.records.HeldOutTable;
 
 /**
  * A site's sum for an evaluation. {@link PatientSum} enforces the sensitivity, for any records and
@@ -31,7 +31,8 @@ public final class ScoreSum {
 
   ScoreSum(ScoreLayout layout) {
     this.layout = layout;
-    sum = new PatientSum(IntStream.range(0, layout.getLength()).toArray(), new int[0], new double[0]);
+    sum =
+        new PatientSum(IntStream.range(0, layout.getLength()).toArray(), new int[0], new double[0]);
     blocks = new double[2 * layout.groupCount()][layout.getBlockLength()];
     recordCounts = new int[blocks.length];
   }
@@ -87,7 +88,9 @@ public final class ScoreSum {
       double[] values = blocks[block];
       values[RECORDS] = layout.getWeight(block, RECORDS) * count;
       values[PAIRS] =
-          layout.getWeight(block, PAIRS) * count * Math.min(count - 1, layout.getMaxPairCount(block));
+          layout.getWeight(block, PAIRS)
+              * count
+              * Math.min(count - 1, layout.getMaxPairCount(block));
       squaredNorm += ScoreBasis.computeDot(values, values);
       double omitted = layout.getWeight(block, OMITTED) * count;
       squaredCountNorm += omitted * omitted;
@@ -98,7 +101,8 @@ public final class ScoreSum {
     // The count of omitted records takes room, which omits further ones.
     for (int iteration = 0; iteration < 4; iteration++) {
       omittedFraction = Math.min(1 - keptFraction, MAX_OMITTED_NORM / Math.sqrt(squaredCountNorm));
-      keptFraction = clipFactor * Math.sqrt(1 - omittedFraction * omittedFraction * squaredCountNorm);
+      keptFraction =
+          clipFactor * Math.sqrt(1 - omittedFraction * omittedFraction * squaredCountNorm);
     }
     for (int block : usedBlocks) {
       double[] values = blocks[block];
@@ -107,7 +111,8 @@ public final class ScoreSum {
         sum.addValue(start + offset, keptFraction * values[offset]);
       }
       sum.addValue(
-          start + OMITTED, layout.getWeight(block, OMITTED) * omittedFraction * recordCounts[block]);
+          start + OMITTED,
+          layout.getWeight(block, OMITTED) * omittedFraction * recordCounts[block]);
       Arrays.fill(values, 0);
       recordCounts[block] = 0;
     }

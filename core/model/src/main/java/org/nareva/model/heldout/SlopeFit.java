@@ -7,8 +7,9 @@ import java.util.Optional;
 import org.nareva.model.patient.EvaluationQuery;
 
 /**
- * Fits the logistic regression of the label on the score to noised histograms. A bin's weight
- * falls to 0 far outside the central range, since an empty bin has as much noise as any other. That is consistent if the true log-odds are linear in the score.
+ * Fits the logistic regression of the label on the score to noised histograms. A bin's weight falls
+ * to 0 far outside the central range, since an empty bin has as much noise as any other. That is
+ * consistent if the true log-odds are linear in the score.
  */
 final class SlopeFit {
   private static final int MAX_ITERATION_COUNT = 100;
@@ -69,7 +70,8 @@ final class SlopeFit {
         };
         double weight = computeWeight(positions[bin]);
         rows[0] = NoisedBlock.addMultiple(rows[0], weight, terms);
-        rows[1] = NoisedBlock.addMultiple(rows[1], weight * Math.clamp(positions[bin], -1, 1), terms);
+        rows[1] =
+            NoisedBlock.addMultiple(rows[1], weight * Math.clamp(positions[bin], -1, 1), terms);
       }
       double determinant = rows[0][1] * rows[1][2] - rows[0][2] * rows[1][1];
       if (!(determinant > 0)) {
@@ -81,13 +83,15 @@ final class SlopeFit {
       if (step < TOLERANCE) {
         double[][] influences = new double[2][LENGTH];
         for (int bin = 0; bin < LENGTH; bin++) {
-          double leverage = computeWeight(positions[bin]) *
-              (rows[0][1] * Math.clamp(positions[bin], -1, 1) - rows[1][1])
+          double leverage =
+              computeWeight(positions[bin])
+                  * (rows[0][1] * Math.clamp(positions[bin], -1, 1) - rows[1][1])
                   / (determinant * halfWidth);
           influences[0][bin] = -risks[bin] * leverage;
           influences[1][bin] = (1 - risks[bin]) * leverage;
         }
-        return Optional.of(new Linearization(gain / halfWidth, influences, relativeBias * gain / halfWidth));
+        return Optional.of(
+            new Linearization(gain / halfWidth, influences, relativeBias * gain / halfWidth));
       }
       offset += offsetStep * Math.min(1, MAX_STEP / step);
       gain += gainStep * Math.min(1, MAX_STEP / step);

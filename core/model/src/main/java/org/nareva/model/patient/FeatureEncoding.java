@@ -2,8 +2,6 @@ package org.nareva.model.patient;
 
 import static org.nareva.model.copies.TrainingCopy.requireValid;
 
-import java.util.Optional;
-import org.nareva.tensors.TensorInfo;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -11,11 +9,13 @@ import java.util.Base64;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.nareva.model.copies.SparseCopy;
 import org.nareva.records.FeatureMap;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.InvalidTensorFileException;
+import org.nareva.tensors.TensorInfo;
 
 /**
  * The public values that the histogram rounds yield: which codes are frequent, each column's basis,
@@ -203,15 +203,16 @@ public final class FeatureEncoding {
   }
 
   private static ByteBuffer decodeMetadata(TensorInfo model) {
-    return ByteBuffer.wrap(Base64.getDecoder().decode(model.metadata().getOrDefault(METADATA_KEY, "")));
+    return ByteBuffer.wrap(
+        Base64.getDecoder().decode(model.metadata().getOrDefault(METADATA_KEY, "")));
   }
 
   private static Totals readTotals(ByteBuffer input) throws InvalidTensorFileException {
     return new Totals(
-              readFloat(input, 1e-5, 1 - 1e-5),
-              readFloat(input, 0, 1e15),
-              readFloat(input, 0, 1e5),
-              readFloat(input, 1, 1e5));
+        readFloat(input, 1e-5, 1 - 1e-5),
+        readFloat(input, 0, 1e15),
+        readFloat(input, 0, 1e5),
+        readFloat(input, 1, 1e5));
   }
 
   /** Includes the knots that scoring needs. */

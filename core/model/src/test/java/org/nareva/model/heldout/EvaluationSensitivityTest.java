@@ -73,7 +73,11 @@ class EvaluationSensitivityTest {
     }
     var layout =
         new ScoreLayout(
-            5, 2, /* isPaired= */ seed % 2 == 0, random.nextDouble(1, 20), random.nextDouble(0.001, 0.999));
+            5,
+            2,
+            /* isPaired= */ seed % 2 == 0,
+            random.nextDouble(1, 20),
+            random.nextDouble(0.001, 0.999));
 
     assertThat(measureChange(layout, lines, neighbor)).isLessThanOrEqualTo(1);
   }
@@ -101,7 +105,8 @@ class EvaluationSensitivityTest {
 
   private double measureChange(ScoreLayout layout, List<String> lines, List<String> neighbor)
       throws IOException {
-    double[] change = NoisedBlock.addMultiple(sumLines(layout, neighbor), -1, sumLines(layout, lines));
+    double[] change =
+        NoisedBlock.addMultiple(sumLines(layout, neighbor), -1, sumLines(layout, lines));
     return Math.sqrt(ScoreBasis.computeDot(change, change));
   }
 
@@ -122,7 +127,9 @@ class EvaluationSensitivityTest {
                 .snapshot(),
             SCHEMA);
     List<String> unlabelled = Files.readAllLines(table.readUnlabelled().getRecordsPath());
-    assertThat(unlabelled).hasSize(1 + table.getRowCount()).startsWith("nareva_patient,id,ward,sex,score");
+    assertThat(unlabelled)
+        .hasSize(1 + table.getRowCount())
+        .startsWith("nareva_patient,id,ward,sex,score");
     double[] ownScores =
         unlabelled.stream()
             .skip(1)

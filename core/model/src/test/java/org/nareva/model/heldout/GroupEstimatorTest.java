@@ -63,7 +63,9 @@ class GroupEstimatorTest {
     Pool(Population population) {
       this.population = population;
       clusters =
-          Stream.generate(() -> population.drawPatients(random, CLUSTER_SIZE)).limit(POOL_SIZE).toList();
+          Stream.generate(() -> population.drawPatients(random, CLUSTER_SIZE))
+              .limit(POOL_SIZE)
+              .toList();
       List<List<Row>> patients = clusters.stream().flatMap(List::stream).toList();
       expected = summarizeScores(Population.splitScores(patients, Row::score));
       baselineAuc = summarizeScores(Population.splitScores(patients, Row::baselineScore)).auc();
@@ -112,7 +114,9 @@ class GroupEstimatorTest {
           .allSatisfy(
               (name, coverage) -> {
                 assertThat(coverage.computeFraction()).as(name).isGreaterThan(MIN_COVERAGE);
-                assertThat(coverage.margins.getCount()).as(name).isGreaterThan(TRIAL_COUNT * 9L / 10);
+                assertThat(coverage.margins.getCount())
+                    .as(name)
+                    .isGreaterThan(TRIAL_COUNT * 9L / 10);
               });
     }
   }
@@ -120,7 +124,8 @@ class GroupEstimatorTest {
   @ParameterizedTest
   @EnumSource(names = {"TYPICAL", "SKEWED_SCORES", "REPEAT_PATIENTS"})
   void everyAucMarginIsWithinTheTarget(Population population) {
-    Coverage auc = new Pool(population).measureCoverage(/* isPaired= */ false, DEVIATION).get("auc");
+    Coverage auc =
+        new Pool(population).measureCoverage(/* isPaired= */ false, DEVIATION).get("auc");
 
     assertThat(auc.margins.getMax()).isLessThan(0.04);
   }

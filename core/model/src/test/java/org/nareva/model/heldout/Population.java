@@ -2,8 +2,8 @@ package org.nareva.model.heldout;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import java.util.function.ToDoubleFunction;
+import java.util.random.RandomGenerator;
 import org.nareva.records.EncodedRecord;
 
 /** Generated patients, whose records have the scores of a candidate and of a baseline. */

@@ -1,6 +1,5 @@
 package org.nareva.aggregator.http;
 
-import org.nareva.config.Optimizer;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.Collection;
@@ -16,6 +15,7 @@ import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.client.status.FederationStatus;
 import org.nareva.client.status.SiteStatus;
+import org.nareva.config.Optimizer;
 import org.nareva.config.Roster;
 import org.nareva.config.Task;
 import org.nareva.documents.Versions;

@@ -20,7 +20,6 @@ import org.nareva.aggregator.state.Tasks;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.client.Blobs;
 import org.nareva.config.Roster;
-import org.nareva.config.Settings;
 import org.nareva.config.Task;
 import org.nareva.documents.OperatorApprovals;
 import org.nareva.documents.TaskDefinitions;

@@ -289,7 +289,9 @@ public class SnapshotStore {
     boolean isByPatient = settings.unit() == PrivacyUnit.PATIENT;
     Optional<String> ownPatientId =
         Optional.ofNullable(declaration.patientId())
-            .or(() -> Optional.ofNullable(isByPatient && schema != null ? schema.patientId() : null))
+            .or(
+                () ->
+                    Optional.ofNullable(isByPatient && schema != null ? schema.patientId() : null))
             .filter(_ -> config.getTrainer().isPresent());
     if (config.getRoster().findEvaluation().isPresent()) {
       return Optional.of(

@@ -1,6 +1,5 @@
 package org.nareva.site.storage;
 
-import org.nareva.config.Roster;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -9,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.PrivacyUnit;
+import org.nareva.config.Roster;
 import org.nareva.site.SiteProcess;
 import org.nareva.site.training.TrainerProcess;
 import org.nareva.storage.DurableFiles;
@@ -56,7 +56,8 @@ public final class SiteStorage {
 
   private long getVectorsSize() {
     Roster roster = config.getRoster();
-    long vectorSize = (long) Float.BYTES * Math.max(roster.getSettings().dimension(), roster.countModelValues());
+    long vectorSize =
+        (long) Float.BYTES * Math.max(roster.getSettings().dimension(), roster.countModelValues());
     if (config.getTrainer().isEmpty()) {
       return vectorSize;
     }

@@ -5,12 +5,6 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.util.stream.IntStream;
-import org.nareva.model.heldout.ModelBundle;
-import org.nareva.site.training.TrainerProcess.OutputParser;
-import org.nareva.tensors.FloatTensors;
-import org.nareva.tensors.TensorInfo;
-import org.nareva.tensors.TensorLayout;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,24 +20,30 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.PrivacyUnit;
 import org.nareva.config.RecordsConfig;
 import org.nareva.config.Settings;
 import org.nareva.config.TrainerConfig;
+import org.nareva.model.heldout.ModelBundle;
 import org.nareva.records.Snapshot;
 import org.nareva.records.TimeBudget;
 import org.nareva.site.records.SnapshotStore;
 import org.nareva.site.storage.SiteStorage;
+import org.nareva.site.training.TrainerProcess.OutputParser;
 import org.nareva.storage.DurableFiles;
 import org.nareva.tensors.ChannelChunks;
 import org.nareva.tensors.DoubleSource;
 import org.nareva.tensors.FileDoubles;
 import org.nareva.tensors.FileFloats;
 import org.nareva.tensors.FloatSource;
+import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.FrozenTensors;
 import org.nareva.tensors.InvalidTensorFileException;
 import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorInfo;
+import org.nareva.tensors.TensorLayout;
 import org.nareva.tensors.WeightDifference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,7 +92,10 @@ public final class CommandTrainer implements StreamingTrainer {
 
   public CommandTrainer(NodeConfig node, TrainerConfig config, SnapshotStore store)
       throws IOException {
-    this(node, config, () -> store.hasSource() ? Optional.of(store.openSnapshot()) : Optional.empty());
+    this(
+        node,
+        config,
+        () -> store.hasSource() ? Optional.of(store.openSnapshot()) : Optional.empty());
   }
 
   private CommandTrainer(NodeConfig node, TrainerConfig config, SnapshotOpener records)
@@ -181,10 +184,7 @@ public final class CommandTrainer implements StreamingTrainer {
       ProcessBuilder builder =
           createBuilder(sandbox.createCommand(run, TrainerProcess.wrapCommand(config.command())));
       builder.environment().putAll(createRunEnvironment(run, round, budget));
-      return TrainerProcess.run(
-              builder,
-              getLogFile(node, round),
-              parser)
+      return TrainerProcess.run(builder, getLogFile(node, round), parser)
           .orElseThrow(() -> new IOException("the command wrote no regular file at NAREVA_OUTPUT"));
     } catch (IOException | InterruptedException e) {
       if (e instanceof TrainerSetupException && round != TrainerTrial.ROUND) {

@@ -55,7 +55,8 @@ public final class ModelEvaluator implements Trainer, SnapshotReader {
     }
     snapshot = store.openSnapshot();
     table =
-        new HeldOutTable(snapshot, Objects.requireNonNull(config.getRoster().getSettings().records()));
+        new HeldOutTable(
+            snapshot, Objects.requireNonNull(config.getRoster().getSettings().records()));
     TrainerConfig trainer = config.getTrainer().orElse(null);
     ownScorer = trainer == null ? null : createScorer(config, trainer, table.readUnlabelled());
   }
@@ -151,6 +152,8 @@ public final class ModelEvaluator implements Trainer, SnapshotReader {
               .orElseThrow(() -> new ConfigException("an evaluation needs trainer.trial_model"));
     }
     return new OwnScorer(
-        CommandTrainer.createScorer(config, trainer, records), trialFile, TensorFile.readInfo(trialFile));
+        CommandTrainer.createScorer(config, trainer, records),
+        trialFile,
+        TensorFile.readInfo(trialFile));
   }
 }
