@@ -72,7 +72,7 @@ def test_trainer_refuses_to_run_as_a_scorer(run_scorer):
 
 def test_network_sees_one_patient_at_a_time(run_scorer):
     torch = pytest.importorskip("torch")
-    from nareva import neural  # noqa: PLC0415 - It needs PyTorch.
+    from nareva import neural
 
     def prepare_scoring(task):
         network = neural.load_network(torch.nn.Linear(1, 1, bias=False), task.weights)

@@ -42,6 +42,8 @@ public final class FeatureEncoding {
   private static final int TOTAL_COUNT = 4;
 
   /**
+   * The noised totals of all sites' training rows.
+   *
    * @param rareCodeCount the mean number of a row's rare codes
    * @param patientSize the mean row count of a row's patient
    */
