@@ -45,7 +45,10 @@ public final class TransferHandlers {
   public void bindMethods(MethodBinder binder, UploadChunkMarshaller marshaller) {
     binder.bindUnary(
         AggregatorGrpc.getReserveMethod(),
-        offer -> validator.reserveOffer(authorizer.requireChildAtLeader(), offer));
+        offer -> {
+          String childId = authorizer.requireChildAtLeader();
+          return uploads.admitUpload(childId, validator.reserveOffer(childId, offer));
+        });
     binder.bindMethod(
         marshaller.attachTo(AggregatorGrpc.getUploadMethod()),
         ServerCalls.asyncClientStreamingCall(

@@ -27,6 +27,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
+import org.nareva.protocol.v1.Reservation;
 import org.nareva.protocol.v1.UploadChunk;
 import org.nareva.replication.CorruptPayloadException;
 import org.nareva.replication.NotLeaderException;
@@ -42,6 +43,8 @@ import org.nareva.transport.ServerLimits;
  */
 final class Uploads {
   private static final int MAX_STREAMS = 160;
+  private static final Duration SLOT_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration SLOT_LEASE_DURATION = Duration.ofSeconds(3);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(1);
 
@@ -66,6 +69,7 @@ final class Uploads {
   private final LocalReplica replica;
   private final UploadValidator validator;
   private final Consumer<String> activityListener;
+  private final UploadSlots slots;
   private final Map<String, UploadStream> streams = new HashMap<>();
   private boolean isMonitoring;
 
@@ -77,6 +81,17 @@ final class Uploads {
     this.replica = replica;
     this.validator = validator;
     this.activityListener = activityListener;
+    // The national tier's window shrinks with the number of regions, so that all fit at once.
+    int slotCount = replica.tier == Tier.REGIONAL ? MAX_STREAMS : Integer.MAX_VALUE;
+    slots = new UploadSlots(slotCount, SLOT_LEASE_DURATION);
+  }
+
+  /** Returns {@code reservation} once the child may open its stream. */
+  Reservation admitUpload(String childId, Reservation reservation) throws InterruptedException {
+    if (!reservation.hasReceipt() && !slots.awaitLease(childId, SLOT_TIMEOUT)) {
+      throw createBusyRefusal();
+    }
+    return reservation;
   }
 
   /** A copy is only stored, so that the leader need not push it. Its receipt is empty. */
@@ -98,8 +113,9 @@ final class Uploads {
   }
 
   private synchronized @Nullable UploadStream addStream(UploadStream stream) {
-    if (streams.containsKey(stream.childId) ? stream.isCopy : isFull()) {
-      throw new RefusedException(Reason.BUSY, streams.size() + " uploads are in progress");
+    if ((stream.isCopy && streams.containsKey(stream.childId))
+        || !slots.tryClaim(stream.childId, stream)) {
+      throw createBusyRefusal();
     }
     if (!isMonitoring) {
       isMonitoring = true;
@@ -108,13 +124,13 @@ final class Uploads {
     return streams.put(stream.childId, stream);
   }
 
-  /** The national tier's window shrinks with the number of regions, so that all fit at once. */
-  private boolean isFull() {
-    return replica.tier == Tier.REGIONAL && streams.size() >= MAX_STREAMS;
+  private synchronized RefusedException createBusyRefusal() {
+    return new RefusedException(Reason.BUSY, streams.size() + " uploads are in progress");
   }
 
   private synchronized void removeStream(UploadStream stream) {
     streams.remove(stream.childId, stream);
+    slots.releaseSlot(stream.childId, stream);
   }
 
   private synchronized List<UploadStream> listStreamsOrStopMonitor() {

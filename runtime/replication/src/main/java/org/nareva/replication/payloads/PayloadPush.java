@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -46,6 +47,8 @@ final class PayloadPush {
   private final CopyTargets targets;
   private final BooleanSupplier isLeading;
   private final boolean expectsDirectCopies;
+  private final long createdNanos = System.nanoTime();
+  private final Map<PeerClient, Long> lastPushNanos = new ConcurrentHashMap<>();
 
   // Guarded by this object's monitor.
   private final Map<PeerClient, Long> storedLengths = new HashMap<>();
@@ -209,8 +212,16 @@ final class PayloadPush {
 
   private CompletableFuture<PayloadStatus> sendChunk(
       PeerClient peer, long offset, long end, Duration gapTimeout) throws IOException {
-    return PayloadService.pushChunk(peer, blob, offset, (int) (end - offset), gapTimeout)
-        .thenApply(status -> recordStatus(peer, status, end));
+    CompletableFuture<PayloadStatus> reply =
+        PayloadService.pushChunk(
+            peer,
+            blob,
+            offset,
+            (int) (end - offset),
+            gapTimeout,
+            lastPushNanos.getOrDefault(peer, createdNanos));
+    lastPushNanos.put(peer, System.nanoTime());
+    return reply.thenApply(status -> recordStatus(peer, status, end));
   }
 
   private synchronized PayloadStatus recordStatus(PeerClient peer, PayloadStatus status, long end) {

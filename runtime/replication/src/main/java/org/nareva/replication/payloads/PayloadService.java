@@ -98,14 +98,23 @@ public final class PayloadService implements PeerNetwork.Handler {
    * Sends {@code size} local bytes from {@code offset}. The last chunk is fsynced.
    *
    * @param gapTimeout how long the peer waits for the bytes before {@code offset}
+   * @param previousPushNanos when this payload's previous chunk was sent
    */
   static CompletableFuture<PayloadStatus> pushChunk(
-      PeerClient peer, Blob blob, long offset, int size, Duration gapTimeout) throws IOException {
+      PeerClient peer,
+      Blob blob,
+      long offset,
+      int size,
+      Duration gapTimeout,
+      long previousPushNanos)
+      throws IOException {
     ByteBuffer header = ByteBuffer.allocate(HEADER_SIZE + Long.BYTES + 1);
     header.put(createHeader(blob.getId(), offset)).putLong(gapTimeout.toNanos());
     header.put((byte) (blob.isRecyclable ? 1 : 0));
     return peer.startBulkCall(
-            PeerMethod.PUSH_PAYLOAD, () -> createPushRequest(header.array(), blob, offset, size))
+            PeerMethod.PUSH_PAYLOAD,
+            previousPushNanos,
+            () -> createPushRequest(header.array(), blob, offset, size))
         .thenApply(PayloadStatus::decode);
   }
 

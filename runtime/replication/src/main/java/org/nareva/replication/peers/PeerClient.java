@@ -1,7 +1,5 @@
 package org.nareva.replication.peers;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
 import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -10,7 +8,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.util.function.CheckedSupplier;
@@ -40,8 +37,8 @@ public final class PeerClient {
   private final PeerLatency latency = new PeerLatency();
 
   // One for each direction of the data, so that a fetch does not queue behind pushes.
-  private final Semaphore sendPermits = new Semaphore(MAX_BULK_CALLS, true);
-  private final Semaphore readPermits = new Semaphore(MAX_BULK_CALLS, true);
+  private final FairPermits sendPermits = new FairPermits(MAX_BULK_CALLS);
+  private final FairPermits readPermits = new FairPermits(MAX_BULK_CALLS);
 
   PeerClient(String id, PeerConnection control, List<PeerConnection> bulk) {
     this.id = id;
@@ -90,17 +87,20 @@ public final class PeerClient {
 
   public byte[] callBulk(PeerMethod method, CheckedSupplier<ByteBuf, IOException> request)
       throws IOException {
-    return Futures.await(startBulkCall(method, request));
+    return Futures.await(startBulkCall(method, System.nanoTime(), request));
   }
 
   /**
    * Builds the request only once a permit is free, which bounds the memory for one peer. The future
    * completes within {@link #BULK_TIMEOUT}.
+   *
+   * @param previousCallNanos when the sender's previous call started; the oldest goes first
    */
   public CompletableFuture<byte[]> startBulkCall(
-      PeerMethod method, CheckedSupplier<ByteBuf, IOException> request) throws IOException {
-    Semaphore permits = method == PeerMethod.READ_PAYLOAD ? readPermits : sendPermits;
-    ByteBuf body = buildWithPermit(permits, request);
+      PeerMethod method, long previousCallNanos, CheckedSupplier<ByteBuf, IOException> request)
+      throws IOException {
+    FairPermits permits = method == PeerMethod.READ_PAYLOAD ? readPermits : sendPermits;
+    ByteBuf body = buildWithPermit(permits, previousCallNanos, request);
     long startNanos = System.nanoTime();
     latency.recordStart(startNanos);
     BulkConnection bulk =
@@ -116,10 +116,11 @@ public final class PeerClient {
             });
   }
 
-  private ByteBuf buildWithPermit(Semaphore permits, CheckedSupplier<ByteBuf, IOException> request)
+  private ByteBuf buildWithPermit(
+      FairPermits permits, long previousCallNanos, CheckedSupplier<ByteBuf, IOException> request)
       throws IOException {
     try {
-      if (!permits.tryAcquire(BULK_TIMEOUT.toNanos(), NANOSECONDS)) {
+      if (!permits.tryAcquire(previousCallNanos, BULK_TIMEOUT)) {
         throw new IOException("peer " + id + " has " + MAX_BULK_CALLS + " unanswered calls");
       }
     } catch (InterruptedException e) {
