@@ -42,7 +42,7 @@ import org.nareva.config.Address;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Roster;
 import org.nareva.model.Trainer;
-import org.nareva.model.patient.PatientTrainer;
+import org.nareva.model.patient.SumTrainer;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Grant;
 import org.nareva.protocol.v1.Offer;
@@ -144,8 +144,8 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
       }
 
       @Override
-      public Optional<PatientTrainer> findPatientTrainer() {
-        return trainer.findPatientTrainer();
+      public Optional<SumTrainer> findSumTrainer() {
+        return trainer.findSumTrainer();
       }
     };
   }
