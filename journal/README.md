@@ -103,6 +103,7 @@ The tables list the key decisions. The other entries in each directory are mostl
 
 | Decision | Superseded by |
 | --- | --- |
+| [Where the time goes](performance/where-the-time-goes.md) in the main job, and what changed it | |
 | [The baseline](performance/baseline.md), [runs on many machines](performance/cluster-runs.md), and [figures of earlier commits](performance/earlier-figures.md) | |
 | [The time of a round](performance/round-time.md), and [one slow machine](performance/slow-machines.md) | |
 | [A site's CPU time](performance/site-cost.md), [its release by segments](performance/site-segments.md), and [many sites in a process](performance/sites-in-one-process.md) | |

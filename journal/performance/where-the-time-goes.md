@@ -1,0 +1,78 @@
+# Where the time goes
+
+## Question
+
+With the main job on many machines, when do half, 90% and all of them finish each phase, what do they do until then, and why are the last ones last?
+One machine of 32 cores is saturated throughout such a round, so it shows only its own limit.
+
+## Method
+
+`testing/profile/sample_host.py` reads each machine's counters every 100 ms, and `tabulate_round.py` joins them with the report and the history.
+The layout has 5 national hosts of 8 cores with 20 ms of delay, 72 regional hosts with 1 ms (9 of 8 cores, 63 of 4), and 35 site hosts of 8 cores with 40 sites each. Data is on virtual disks.
+The network is a user-space tunnel. With plain sockets, one host received 600 MB/s, sent 345, or did 420 in and 109 out at once. Its counter of received bytes stays 0, so the tables give sent bytes.
+
+## The limit
+
+A site may send only when its training duration of 1 s has ended. A straggler then needs 4.4 s for 5.5 MB at 10 Mbit/s, and about 0.3 s of round trips follow. **No hardware finishes before 5.7 s.**
+A straggler that drops out at half of its upload looks like a live one until the site timeout of 3.25 s has passed. **With that timeout, the limit is 7.1 s.** Bytes and CPU are below both: the largest region's 660 MB need 2.4 s of its leader's tunnel.
+
+## `main.json` at `c4378933`
+
+One run with a period of 25 s. The rounds took **11.2, 10.6 and 9.0 s**, which is 1.6, 1.5 and 1.3 times the limit. Each cell lists the three rounds.
+
+| Phase, s from the opening | Half | 90% | Last |
+| --- | --- | --- | --- |
+| Sites have trained and noised | 0.8, 0.5, 0.5 | 1.4, 1.0, 1.0 | 2.8, 1.5, 1.7 |
+| Sites have masked and paid | 1.0, 0.8, 0.8 | 1.4, 1.1, 1.0 | 3.0, 1.5, 1.8 |
+| Sites have reserved | 1.6, 1.4, 1.5 | 1.8, 1.6, 1.6 | 3.3, 1.8, 2.3 |
+| Sites have receipts | 5.2, 4.3, 4.1 | 7.3, 5.9, 6.1 | 9.0, 7.8, 7.5 |
+| Regions offer their sums | 6.7, 6.0, 6.1 | 7.9, 6.5, 6.7 | 9.0, 8.3, 7.7 |
+| The national tier has every sum | | | 10.0, 9.2, 8.2 |
+| The version is saved | | | 10.7, 10.0, 8.6 |
+| A reader has it | | | 11.2, 10.6, 9.0 |
+
+| One site's request, s | Median | 99% |
+| --- | --- | --- |
+| From the payment to the reservation, with the rest of the training duration | 0.6, 0.7, 0.7 | 0.8, 0.8, 0.8 |
+| From the reservation to the receipt, which may wait 1 s for a batch | 3.6, 2.9, 2.6 | 7.3, 5.3, 5.0 |
+
+| Round 2 until 90% have receipts: the median host; the highest | Computing | Stolen by the hypervisor | A task waits for a core | For the disk | Sent, MB/s |
+| --- | --- | --- | --- | --- | --- |
+| Sites | 20; 27% | 7; 36% | 8; 15% | 1; 3% | 35; 37 |
+| Regions | 15; 55% | 3; 49% | 6; 57% | 1; 2% | 0; 116 |
+| National | 11; 23% | 16; 29% | 3; 14% | 1; 1% | 0; 5 |
+
+The machines mostly wait: sites for their links and their leader, regions for stragglers and the site timeout, and the national tier for the last region. A third of the regional hosts have only followers that receive no payload.
+
+| Round | The last | Why |
+| --- | --- | --- |
+| 1 | Every site of a region of 22 | A slower machine: its leader replaced a slow follower as the copy target. The code was also cold. |
+| 2 | The four stragglers of the region of 133 | A fault: their leader was killed at 4.8 s, when they had sent only half |
+| 3 | The same four | Waiting for others: their chunks queued behind those of 116 faster sites, so they took 5.9 s instead of 4.4 |
+
+From the last seal to a reader, 1.4 to 2.4 s remain, in which one region and the national leader work and all others wait.
+
+`main-degraded.json` took 13.8, 13.4, 11.7, 13.3 and 12.0 s. Its last sites train until 4 to 5 s on shared hosts, or resume after a paused leader. In round 4, a reader waited 3.2 s for a paused key holder.
+
+## Beyond the main job
+
+The same hosts ran 4,601 sites back to back, with one region of 800, and lost every regional leader in round 2. Every promise held, but the rounds took **59 and 104 s**, and 35 regions had finished by 17 and 23 s.
+
+The large region admits 160 uploads. It refused the others after they had sent a flow-control window, and they retried 800 times a second: 26,000 refused streams in round 1. Its leader stored only 60 to 110 MB/s, on half of its cores.
+After the failover, the successor lost 35 to 59% of its time to the hypervisor, and stored 45 to 70 MB/s.
+
+## Two changes for a busy leader
+
+One region ran on 3 hosts of 8 cores with 10 site hosts, the old code first and then the new. Each workload exercises mainly one change.
+
+| Change | Workload | Before, s | After, s |
+| --- | --- | --- | --- |
+| The push queue serves the least recently served payload first (`FairPermits`) | 133 sites: last receipt | 7.05, 6.83, 6.39, 7.00 | 6.04, 6.47, 6.39, 6.37 |
+| | The round | 8.11, 8.16, 7.15, 8.05 | 7.14, 7.79, 7.49, 7.70 |
+| A site waits in `Reserve` for an upload slot (`UploadSlots`) | 500 sites: the round | 27.4, 33.1 | 28.1, 25.8; again 50.7, 30.7; again 28.1 |
+| | CPU of two rounds: regions; sites | 178; 315 | 133; 212, and again 156; 239 |
+
+The slots save CPU and bytes, but **no gain in time is shown**: equal runs varied from 26 to 51 s. A region with one replica, which pushes nothing, still needed 20 s, so the tunnel's ingress is most of it.
+The guess that discarded windows were the whole cause was wrong.
+
+Serving the lowest offset first was rejected on paper. With more sites than slots, each new upload would starve the nearly complete ones, whose slots the others wait for.
