@@ -62,6 +62,8 @@ public final class EventLogs {
       case AggregatorEvent.Sealed e ->
           log.info("round {}: sealed with {} sites", e.round(), e.siteCount());
       case AggregatorEvent.Unmasking e -> log.info("round {}: unmasking", e.round());
+      case AggregatorEvent.SummariesCombined e ->
+          log.info("round {}: added the summaries of {}", e.round(), e.regionIds());
       case AggregatorEvent.SummaryDelivered e -> log.info("round {}: summary delivered", e.round());
       case AggregatorEvent.VersionSaved e ->
           log.info(

@@ -109,6 +109,13 @@ public final class PayloadFormat {
     }
   }
 
+  /** Reads one region's part of the trailer of a combination. The caller bounds {@code size}. */
+  public static ShareBundle readShares(Path file, long offset, long size) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      return readBundle(channel, offset, size);
+    }
+  }
+
   /** Refuses {@code bundle} unless it has exactly the shares that {@code headers} sign. */
   public static void verifyShares(ShareBundle bundle, RoundSpec spec, List<Header> headers) {
     require(
@@ -153,8 +160,13 @@ public final class PayloadFormat {
         "the payload has %d bytes; its vector alone requires %d",
         size,
         vectorSize);
-    ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(size - vectorSize));
-    ChannelChunks.readFully(channel, vectorSize, buffer);
+    return readBundle(channel, vectorSize, size - vectorSize);
+  }
+
+  private static ShareBundle readBundle(FileChannel channel, long offset, long size)
+      throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(size));
+    ChannelChunks.readFully(channel, offset, buffer);
     ByteString trailer = UnsafeByteOperations.unsafeWrap(buffer.array());
     return Documents.parse(ShareBundle.parser(), trailer, trailer.size(), "payload trailer");
   }

@@ -1,15 +1,19 @@
 package org.nareva.documents;
 
+import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.Closer;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,8 +27,8 @@ import org.nareva.tensors.ChannelChunks;
 import org.nareva.tensors.SegmentPool;
 
 /**
- * A sum of sites' payloads, packed as a summary's vector. Each pass adds several payloads in place,
- * a segment on each core, in constant memory. After an exception the sum is undefined. Not
+ * A sum of payloads, packed as a summary's vector. Each pass adds several payloads in place, a
+ * segment on each core, in constant memory. After an exception the sum is undefined. Not
  * thread-safe.
  */
 public final class SumFile {
@@ -35,13 +39,41 @@ public final class SumFile {
   private final Path path;
   private final RoundSpec spec;
   private final Packing packing;
-  private boolean isEmpty = true;
+  private final Packing inputPacking;
+  private boolean isEmpty;
 
-  /** The first pass replaces the file at {@code path}. */
+  /** A sum of sites' payloads, whose first pass replaces the file at {@code path}. */
   public SumFile(Path path, RoundSpec spec) {
+    this(path, spec, PayloadKind.SITE, /* isEmpty= */ true);
+  }
+
+  private SumFile(Path path, RoundSpec spec, PayloadKind inputKind, boolean isEmpty) {
     this.path = path;
     this.spec = spec;
+    this.isEmpty = isEmpty;
     packing = spec.createPacking(PayloadKind.SUMMARY);
+    inputPacking = spec.createPacking(inputKind);
+  }
+
+  /**
+   * Adds the summary {@code addend} to the summary {@code target}, appends its shares, and feeds
+   * the resulting file to {@code digest}.
+   */
+  public static void addSummary(Path target, Path addend, RoundSpec spec, MessageDigest digest)
+      throws IOException {
+    var _ =
+        new SumFile(target, spec, PayloadKind.SUMMARY, /* isEmpty= */ false)
+            .finishSum(List.of(addend), digest);
+    long vectorSize = spec.getVectorSize(PayloadKind.SUMMARY);
+    try (InputStream input = Files.newInputStream(addend);
+        OutputStream output = Files.newOutputStream(target, APPEND)) {
+      input.skipNBytes(vectorSize);
+      input.transferTo(output);
+    }
+    try (InputStream input = Files.newInputStream(target)) {
+      input.skipNBytes(vectorSize);
+      input.transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
+    }
   }
 
   public void addPayloads(List<Path> payloads) throws IOException {
@@ -108,9 +140,8 @@ public final class SumFile {
         inputs.add(new PackedVector(output, packing));
       }
       isEmpty = false;
-      Packing sitePacking = spec.createPacking(PayloadKind.SITE);
       for (Path payload : payloads) {
-        inputs.add(new PackedVector(closer.register(FileChannel.open(payload)), sitePacking));
+        inputs.add(new PackedVector(closer.register(FileChannel.open(payload)), inputPacking));
       }
     }
 

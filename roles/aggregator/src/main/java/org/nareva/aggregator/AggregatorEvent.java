@@ -1,5 +1,6 @@
 package org.nareva.aggregator;
 
+import java.util.List;
 import java.util.Set;
 import org.nareva.aggregator.health.LeaderStep;
 import org.nareva.protocol.v1.Refusal;
@@ -41,6 +42,11 @@ public sealed interface AggregatorEvent {
 
   /** The national tier holds 5 approvals and is about to request the share sums. */
   record Unmasking(long round) implements AggregatorEvent {}
+
+  /**
+   * This region has added another file to its queued summary, and holds the sum of these regions.
+   */
+  record SummariesCombined(long round, List<String> regionIds) implements AggregatorEvent {}
 
   /** The national tier gave this region a receipt for its summary. */
   record SummaryDelivered(long round) implements AggregatorEvent {}

@@ -4,9 +4,12 @@ import io.grpc.StatusException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.nareva.client.ReplicaCall.Target;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.Combination;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
@@ -34,20 +37,54 @@ final class Delivery {
     needsCopies = copiesToFollowers;
   }
 
-  Receipt sendTo(Target leader) throws IOException, StatusException, InterruptedException {
+  /** Returns empty if the national tier has queued the offer. */
+  Optional<Receipt> sendTo(Target leader)
+      throws IOException, StatusException, InterruptedException {
     Reservation reservation =
         ReplicaCall.callUnary(leader, AggregatorGrpc.getReserveMethod(), offer, RESERVE_TIMEOUT);
+    if (reservation.getIsQueued()) {
+      return Optional.empty();
+    }
     // Until the list is committed, a standby may sum another one, so no byte may leave earlier.
     if (needsCopies && !reservation.hasReceipt()) {
       needsCopies = false;
-      leader.tracker().getReplicas().stream()
-          .filter(replica -> !replica.id().equals(leader.replica().id()))
-          .forEach(follower -> Thread.startVirtualThread(() -> sendCopy(leader, follower)));
+      startCopies(leader, null);
     }
-    Receipt receipt =
-        reservation.hasReceipt()
-            ? reservation.getReceipt()
-            : uploadPayload(leader, reservation.getOffset());
+    return Optional.of(
+        verifyReceipt(
+            reservation.hasReceipt()
+                ? reservation.getReceipt()
+                : uploadPayload(leader, reservation.getOffset())));
+  }
+
+  /** Uploads the file as a {@code combination} that contains the reserved offer. */
+  Receipt sendCombination(Target leader, Combination combination)
+      throws IOException, InterruptedException {
+    startCopies(leader, combination);
+    try {
+      return verifyReceipt(
+          Transfers.uploadPayload(
+              leader,
+              AggregatorGrpc.getUploadMethod(),
+              offer,
+              combination,
+              payload,
+              0,
+              progressListener));
+    } catch (StatusException failure) {
+      // A new leader does not know the combination, so a retry would race with its other regions.
+      throw new UnavailableException(String.valueOf(failure.getMessage()), failure);
+    }
+  }
+
+  private void startCopies(Target leader, @Nullable Combination combination) {
+    leader.tracker().getReplicas().stream()
+        .filter(replica -> !replica.id().equals(leader.replica().id()))
+        .forEach(
+            follower -> Thread.startVirtualThread(() -> sendCopy(leader, follower, combination)));
+  }
+
+  private Receipt verifyReceipt(Receipt receipt) {
     if (receipt.getRound() != offer.getRound()
         || !receipt.getPayload().equals(offer.getPayload())) {
       throw new RefusedException(
@@ -57,13 +94,19 @@ final class Delivery {
   }
 
   /** A failure is harmless: the leader pushes the payload to a follower that it needs. */
-  private void sendCopy(Target leader, Replica follower) {
+  private void sendCopy(Target leader, Replica follower, @Nullable Combination combination) {
     Duration timeout = leader.stallTimeout();
     var target = new Target(leader.tracker(), follower, leader.term(), timeout, timeout);
     try {
       var _ =
           Transfers.uploadPayload(
-              target, AggregatorGrpc.getUploadCopyMethod(), offer, payload, 0, () -> {});
+              target,
+              AggregatorGrpc.getUploadCopyMethod(),
+              offer,
+              combination,
+              payload,
+              0,
+              () -> {});
     } catch (IOException | StatusException | InterruptedException e) {
       LOGGER.debug("the copy to {} failed: {}", follower.id(), e.getMessage());
     }
@@ -73,7 +116,7 @@ final class Delivery {
       throws IOException, StatusException, InterruptedException {
     try {
       return Transfers.uploadPayload(
-          leader, AggregatorGrpc.getUploadMethod(), offer, payload, offset, progressListener);
+          leader, AggregatorGrpc.getUploadMethod(), offer, null, payload, offset, progressListener);
     } catch (StatusException failure) {
       LOGGER.info(
           "the upload of round {} to {} ended without a receipt: {}",

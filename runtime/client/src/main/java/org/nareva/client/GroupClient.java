@@ -29,6 +29,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainRequest;
+import org.nareva.protocol.v1.Combination;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.DownloadRequest;
 import org.nareva.protocol.v1.HeaderBatch;
@@ -181,12 +182,33 @@ public final class GroupClient implements Upstream {
 
   @Override
   public Receipt deliver(Offer offer, Path payload) throws IOException, InterruptedException {
+    return deliverUnlessQueued(offer, payload)
+        .orElseThrow(() -> new RefusedException(Reason.MALFORMED, "the group queued the payload"));
+  }
+
+  /** As {@link #deliver}, but returns empty if the national tier has queued the summary. */
+  public Optional<Receipt> deliverUnlessQueued(Offer offer, Path payload)
+      throws IOException, InterruptedException {
     Operation operation = createOperation("Upload", Operation.NO_TIMEOUT);
     // Every national replica checks every summary, and they all arrive within about a second.
     boolean copiesToFollowers = groupId.equals(Roster.NATIONAL_GROUP);
     try (var _ = transfers.watchTransfer()) {
       return operation.callLeader(
           new Delivery(offer, payload, copiesToFollowers, operation::recordProgress)::sendTo);
+    }
+  }
+
+  /**
+   * Makes one attempt to upload a {@code combination} that contains the reserved {@code offer}.
+   *
+   * @throws UnavailableException if it ends without a receipt
+   */
+  public Receipt deliverCombination(Offer offer, Combination combination, Path file)
+      throws IOException, InterruptedException {
+    var delivery = new Delivery(offer, file, /* copiesToFollowers= */ true, () -> {});
+    try (var _ = transfers.watchTransfer()) {
+      return createOperation("Upload", Operation.NO_TIMEOUT)
+          .callLeader(leader -> delivery.sendCombination(leader, combination));
     }
   }
 

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.client.ReplicaCall.Target;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Combination;
 import org.nareva.protocol.v1.DownloadChunk;
 import org.nareva.protocol.v1.DownloadRequest;
 import org.nareva.protocol.v1.Offer;
@@ -46,16 +47,18 @@ final class Transfers {
 
   /**
    * Uploads {@code payload} from {@code startOffset}, running {@code onProgress} for each chunk.
+   * The file is the {@code combination} if there is one, and otherwise the offered payload.
    */
   static Receipt uploadPayload(
       Target target,
       MethodDescriptor<UploadChunk, Receipt> method,
       Offer offer,
+      @Nullable Combination combination,
       Path payload,
       long startOffset,
       Runnable onProgress)
       throws IOException, StatusException, InterruptedException {
-    long size = offer.getPayload().getSize();
+    long size = (combination == null ? offer.getPayload() : combination.getPayload()).getSize();
     if (startOffset < 0 || startOffset > size) {
       throw createProtocolError("offset %d is outside [0, %d]".formatted(startOffset, size));
     }
@@ -71,7 +74,11 @@ final class Transfers {
         byte[] buffer = new byte[(int) Math.min(chunkSize, size)];
         boolean open;
         do {
-          open = call.sendRequest(readChunk(file, offer, buffer));
+          UploadChunk.Builder chunk = readChunk(file, size, buffer).setRound(offer.getRound());
+          if (combination != null && chunk.getOffset() == startOffset) {
+            chunk.setCombination(combination);
+          }
+          open = call.sendRequest(chunk.build());
           if (open) {
             onProgress.run();
           }
@@ -159,16 +166,14 @@ final class Transfers {
     }
   }
 
-  private static UploadChunk readChunk(RandomAccessFile file, Offer offer, byte[] buffer)
+  private static UploadChunk.Builder readChunk(RandomAccessFile file, long size, byte[] buffer)
       throws IOException {
     long offset = file.getFilePointer();
-    int length = (int) Math.min(buffer.length, offer.getPayload().getSize() - offset);
+    int length = (int) Math.min(buffer.length, size - offset);
     file.readFully(buffer, 0, length);
     return UploadChunk.newBuilder()
-        .setRound(offer.getRound())
         .setOffset(offset)
-        .setData(UnsafeByteOperations.unsafeWrap(buffer, 0, length))
-        .build();
+        .setData(UnsafeByteOperations.unsafeWrap(buffer, 0, length));
   }
 
   private static StatusException createProtocolError(String description) {

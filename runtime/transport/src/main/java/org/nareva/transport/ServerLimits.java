@@ -17,7 +17,8 @@ public record ServerLimits(Set<Role> callerRoles, int maxMessageSize, int maxCal
   private static final int CLIENT_WINDOW = 1 << 20;
 
   /**
-   * A version waits for a region's download of its aggregate: 200 MB/s at a round trip of 20 ms.
+   * A version waits for a region's download of its aggregate or of a summary: 200 MB/s at a round
+   * trip of 20 ms.
    */
   private static final int LARGE_CLIENT_WINDOW = 8 << 20;
 
@@ -61,7 +62,7 @@ public record ServerLimits(Set<Role> callerRoles, int maxMessageSize, int maxCal
   /** Returns the unread bytes that {@code client} buffers for one call to {@code server}. */
   static int getClientWindow(Member client, Member server) {
     return client.role() == Role.OPERATOR
-            || (client.role() == Role.REGION && server.role() == Role.NATIONAL)
+            || (client.role() == Role.REGION && server.role().isAggregator())
         ? LARGE_CLIENT_WINDOW
         : CLIENT_WINDOW;
   }

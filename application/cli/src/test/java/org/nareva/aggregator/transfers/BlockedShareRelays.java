@@ -32,7 +32,8 @@ public final class BlockedShareRelays implements AutoCloseable {
               return keyHolderReply.join();
             });
     PayloadWriter writer = Reflection.newProxy(PayloadWriter.class, (_, _, _) -> Path.of(""));
-    var validator = new UploadValidator(replica, role, new ChildMonitor(replica));
+    var validator =
+        new UploadValidator(replica, role, new ChildMonitor(replica), new SummaryQueue(replica));
     Round round = replica.getRound();
     for (int index = 0; index < regionCount; index++) {
       Child child = round.getChildren(0).toBuilder().setId("region-" + index).build();

@@ -56,7 +56,8 @@ class AuthorizationTest {
     Set<String> operatorMethods = new TreeSet<>(READ_METHODS);
     operatorMethods.addAll(List.of("Control", "PublishModel"));
     Set<String> regionMethods = new TreeSet<>(CHILD_METHODS);
-    regionMethods.addAll(List.of("ForwardShares", "RecordHeaders", "RecordReceipts"));
+    regionMethods.addAll(
+        List.of("ForwardShares", "PlanSummary", "RecordHeaders", "RecordReceipts"));
     Map<List<String>, Set<String>> admitted =
         Map.of(
             List.of("region-0-site-0", REGION_ID),

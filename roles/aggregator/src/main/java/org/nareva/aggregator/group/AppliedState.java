@@ -313,6 +313,6 @@ public final class AppliedState implements ReplicatedState {
   }
 
   private static BlobId getPayloadId(Child child) {
-    return Blobs.toId(child.getOffer().getPayload());
+    return Blobs.toId(Rounds.getStoredFile(child));
   }
 }

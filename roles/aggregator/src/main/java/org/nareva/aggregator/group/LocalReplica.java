@@ -21,6 +21,7 @@ import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.AggregatorOptions;
 import org.nareva.aggregator.recovery.RecoveryStatus;
 import org.nareva.aggregator.state.Assignments;
+import org.nareva.aggregator.state.Combinations;
 import org.nareva.aggregator.state.RecoveryGrace;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
@@ -91,6 +92,9 @@ public final class LocalReplica implements AutoCloseable {
   public volatile RecoveryGrace recoveryGrace =
       new RecoveryGrace(System.nanoTime() - Duration.ofDays(3650).toNanos());
 
+  /** The files that this replica holds for queued regions, which other regions may download. */
+  public final Map<BlobId, Path> heldSummaries;
+
   private final CommandBatcher batcher;
   private final Map<String, ManagedChannel> peerChannels = new ConcurrentHashMap<>();
 
@@ -102,6 +106,7 @@ public final class LocalReplica implements AutoCloseable {
   public LocalReplica(NodeConfig config, AggregatorOptions options) throws IOException {
     home = this;
     adoptedRegionId = "";
+    heldSummaries = new ConcurrentHashMap<>();
     this.config = config;
     tier = config.getSelf().role() == Role.NATIONAL ? Tier.NATIONAL : Tier.REGIONAL;
     listener = options.listener();
@@ -128,6 +133,7 @@ public final class LocalReplica implements AutoCloseable {
     recovery = home.recovery;
     work = home.work;
     batcher = home.batcher;
+    heldSummaries = home.heldSummaries;
     listener = event -> home.listener.accept(new AggregatorEvent.Adopted(adoptedRegionId, event));
   }
 
@@ -200,7 +206,7 @@ public final class LocalReplica implements AutoCloseable {
   /** Without {@code rehash}, the caller must check the content; see {@link Payloads#getFile}. */
   public <T> T readPayload(Child child, boolean rehash, PayloadReader<T> reader)
       throws IOException {
-    BlobId id = Blobs.toId(child.getOffer().getPayload());
+    BlobId id = Blobs.toId(Rounds.getStoredFile(child));
     Path file = rehash ? getPayloads().getVerified(id) : getPayloads().getFile(id);
     try (var _ = work.startOperation(id.size())) {
       return reader.read(file);
@@ -222,7 +228,11 @@ public final class LocalReplica implements AutoCloseable {
     return readOrRepairPayload(
         child,
         file -> {
-          ShareBundle shares = PayloadFormat.readShares(file, spec, headers.size());
+          ShareBundle shares =
+              child.hasCombination()
+                  ? PayloadFormat.readShares(
+                      file, child.getSharesOffset(), Combinations.getSharesSize(child, spec))
+                  : PayloadFormat.readShares(file, spec, headers.size());
           PayloadFormat.verifyShares(shares, spec, headers);
           return shares;
         });

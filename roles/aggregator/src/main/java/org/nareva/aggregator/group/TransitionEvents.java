@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.state.Assignments;
+import org.nareva.aggregator.state.Combinations;
 import org.nareva.aggregator.state.OpeningPolicy;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Child;
@@ -37,10 +38,12 @@ final class TransitionEvents {
                   number, spec.getFloor(), spec.getSigma(), spec.getModulus()));
         }
       }
-      case ACCEPT ->
-          events.add(
-              new AggregatorEvent.ChildAccepted(
-                  number, command.getChildId(), Rounds.getAcceptedChildren(round).size()));
+      case ACCEPT -> {
+        int acceptedCount = Rounds.getAcceptedChildren(before.getRound()).size();
+        for (String childId : Combinations.listAcceptedIds(command)) {
+          events.add(new AggregatorEvent.ChildAccepted(number, childId, ++acceptedCount));
+        }
+      }
       case ANSWER, REJECT -> {
         Child child = Rounds.getChild(round, command.getChildId());
         if (child.hasRefusal() && !Rounds.getChild(before.getRound(), child.getId()).hasRefusal()) {

@@ -5,9 +5,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.ChildAnswer;
+import org.nareva.aggregator.v1.CombinedAcceptance;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.aggregator.v1.Summary;
 import org.nareva.config.Roster;
 import org.nareva.documents.SiteHeader;
 import org.nareva.protocol.RefusedException;
@@ -22,8 +24,9 @@ import org.nareva.protocol.v1.Signed;
 /**
  * The transitions of one child: decline, or else reserve and then accept or reject.
  *
- * <p>A child has one entry in a round, the entry takes one offer, and only that offer's payload can
- * be accepted. So no retry or failover counts a child twice, and an acceptance is never withdrawn.
+ * <p>A child has one entry in a round, the entry takes one offer, and only one file that contains
+ * that offer's payload can be accepted. So no retry or failover counts a child twice, and an
+ * acceptance is never withdrawn.
  */
 final class ChildTransitions {
   private ChildTransitions() {}
@@ -156,6 +159,9 @@ final class ChildTransitions {
   static GroupState acceptPayload(GroupState state, Command command) {
     Round round = state.getRound();
     Rounds.requirePhase(round, command.getRound(), Phase.PHASE_COLLECTING, Phase.PHASE_ENDED);
+    if (command.hasCombination()) {
+      return acceptCombination(state, command);
+    }
     BlobRef payload = command.getAccept();
     Child child = Rounds.getChild(round, command.getChildId());
     if (!child.hasOffer() || !child.getOffer().getPayload().equals(payload)) {
@@ -168,6 +174,34 @@ final class ChildTransitions {
     Rounds.requireCollecting(round, command.getRound());
     requireNotRefused(child);
     return replaceChild(state, child.toBuilder().setAccepted(true));
+  }
+
+  /** Accepts all regions of a combination or none, so that no two accepted files share a region. */
+  private static GroupState acceptCombination(GroupState state, Command command) {
+    Summary combination =
+        Summary.newBuilder()
+            .setRegionId(command.getChildId())
+            .setPayload(command.getAccept())
+            .setSignature(command.getCombination().getSignature())
+            .build();
+    if (Rounds.getChild(state.getRound(), command.getChildId())
+        .getCombination()
+        .equals(combination)) {
+      return state;
+    }
+    Rounds.requireCollecting(state.getRound(), command.getRound());
+    Round.Builder round = state.getRound().toBuilder();
+    for (CombinedAcceptance.Part part : command.getCombination().getPartsList()) {
+      Child.Builder region =
+          round.getChildrenBuilder(Rounds.getChildIndex(state.getRound(), part.getRegionId()));
+      if (!region.hasOffer() || region.getAccepted() || region.hasRefusal()) {
+        throw new RefusedException(
+            Reason.NOT_RESERVED,
+            "round %d awaits no summary of %s".formatted(round.getNumber(), region.getId()));
+      }
+      region.setAccepted(true).setCombination(combination).setSharesOffset(part.getSharesOffset());
+    }
+    return state.toBuilder().setRound(round).build();
   }
 
   static GroupState rejectChild(GroupState state, Command command) {

@@ -86,15 +86,19 @@ public final class Derivations {
         .toList();
   }
 
+  /** Returns the files whose sum is that of the accepted regions. */
   public static List<Summary> getAcceptedSummaries(Round round) {
     return Rounds.getAcceptedChildren(round).stream()
         .map(
             region ->
-                Summary.newBuilder()
-                    .setRegionId(region.getId())
-                    .setPayload(region.getOffer().getPayload())
-                    .setSignature(region.getOfferSignature())
-                    .build())
+                region.hasCombination()
+                    ? region.getCombination()
+                    : Summary.newBuilder()
+                        .setRegionId(region.getId())
+                        .setPayload(region.getOffer().getPayload())
+                        .setSignature(region.getOfferSignature())
+                        .build())
+        .distinct()
         .toList();
   }
 

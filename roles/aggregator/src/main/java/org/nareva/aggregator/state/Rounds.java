@@ -178,6 +178,13 @@ public final class Rounds {
         .equals(offer.toBuilder().clearSignature().clearAssignmentNumber().build());
   }
 
+  /** Returns the file that contains the payload of {@code child}. */
+  public static BlobRef getStoredFile(Child child) {
+    return child.hasCombination()
+        ? child.getCombination().getPayload()
+        : child.getOffer().getPayload();
+  }
+
   /** Returns whether the child has neither delivered nor dropped out of the round. */
   public static boolean isUndecided(Child child) {
     return !child.getAccepted() && !child.hasRefusal();

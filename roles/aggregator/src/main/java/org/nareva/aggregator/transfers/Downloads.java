@@ -6,8 +6,10 @@ import io.grpc.stub.ServerCallStreamObserver;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.nareva.aggregator.AggregatorEvent;
@@ -17,6 +19,7 @@ import org.nareva.aggregator.serving.FileSource;
 import org.nareva.aggregator.serving.StreamQuota;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.client.Blobs;
+import org.nareva.config.Role;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.DownloadChunk;
@@ -24,6 +27,7 @@ import org.nareva.protocol.v1.DownloadRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.replication.Payloads;
 import org.nareva.storage.BlobId;
+import org.nareva.transport.Callers;
 import org.nareva.transport.Refusals;
 
 /**
@@ -80,10 +84,14 @@ public final class Downloads {
       throw new RefusedException(
           Reason.MALFORMED, "offset " + request.getOffset() + " is outside [0, " + id.size() + "]");
     }
+    Path summary = replica.heldSummaries.get(id);
+    boolean isSummary = summary != null && Callers.getCaller().role() == Role.REGION;
     FileLease lease =
-        request.getForRound()
-            ? leaseRoundFile(callerId, id, request.getOffset())
-            : leaseReaderFile(callerId, request.getBlob(), response);
+        isSummary
+            ? new FileLease(Objects.requireNonNull(summary))
+            : request.getForRound()
+                ? leaseRoundFile(callerId, id, request.getOffset())
+                : leaseReaderFile(callerId, request.getBlob(), response);
     Stream stream;
     try {
       stream = new Stream(lease, request, response, onProgress);
@@ -92,7 +100,7 @@ public final class Downloads {
       throw e;
     }
     // A version waits for a region's download, so its chunks queue for the event loop.
-    boolean isUrgent = replica.tier == Tier.NATIONAL && request.getForRound();
+    boolean isUrgent = isSummary || (replica.tier == Tier.NATIONAL && request.getForRound());
     response.setOnReadyThreshold((isUrgent ? 4 : 1) * CHUNK_SIZE);
     response.setOnCancelHandler(stream::release);
     response.setOnReadyHandler(stream::sendAvailable);

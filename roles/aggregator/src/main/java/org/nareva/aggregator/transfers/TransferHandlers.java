@@ -10,6 +10,7 @@ import org.nareva.aggregator.rounds.RoundRole;
 import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
 import org.nareva.aggregator.state.Tier;
+import org.nareva.client.Blobs;
 import org.nareva.config.Member;
 import org.nareva.config.Role;
 import org.nareva.protocol.v1.AggregatorGrpc;
@@ -37,7 +38,7 @@ public final class TransferHandlers {
     this.replica = replica;
     this.authorizer = authorizer;
     this.children = children;
-    validator = new UploadValidator(replica, role, children);
+    validator = new UploadValidator(replica, role, children, new SummaryQueue(replica));
     uploads = new Uploads(replica, validator, children::recordUpload);
     this.downloads = downloads;
   }
@@ -58,6 +59,11 @@ public final class TransferHandlers {
         ServerCalls.asyncClientStreamingCall(
             response -> trials.openStream(authorizer.requireHostAtLeader(), response)));
     if (replica.tier == Tier.NATIONAL) {
+      binder.bindUnary(
+          AggregatorGrpc.getPlanSummaryMethod(),
+          request ->
+              validator.planSummary(
+                  authorizer.requireChildAtLeader(), Callers.getCaller().id(), request));
       binder.bindMethod(
           marshaller.attachTo(AggregatorGrpc.getUploadCopyMethod()),
           ServerCalls.asyncClientStreamingCall(this::receiveCopy));
@@ -72,9 +78,12 @@ public final class TransferHandlers {
   }
 
   private void download(DownloadRequest request, StreamObserver<DownloadChunk> response) {
-    // A restored national group fetches the files that a region has copied.
+    // A restored national group fetches a region's copies, and another region its held summary.
     Member caller = Callers.getCaller();
-    if (caller.role() == Role.NATIONAL && replica.tier == Tier.REGIONAL) {
+    boolean isHeldSummary =
+        caller.role() == Role.REGION
+            && replica.heldSummaries.containsKey(Blobs.toId(request.getBlob()));
+    if (isHeldSummary || (caller.role() == Role.NATIONAL && replica.tier == Tier.REGIONAL)) {
       request = request.toBuilder().setForRound(true).build();
     } else {
       authorizer.requireReader();

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.state.PayloadSizes;
+import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.client.Blobs;
 import org.nareva.config.Roster;
@@ -49,7 +50,7 @@ final class TrialUploads {
     BlobId id = Blobs.toId(content);
     if (replica.getPayloads().contains(id)
         || replica.getRound().getChildrenList().stream()
-            .anyMatch(child -> child.getOffer().getPayload().equals(content))) {
+            .anyMatch(child -> Rounds.getStoredFile(child).equals(content))) {
       throw new RefusedException(Reason.MALFORMED, "the trial's content is not new");
     }
     PayloadWriter writer = replica.getPayloads().openUpload(id, /* isDirect= */ false);

@@ -3,6 +3,7 @@ package org.nareva.aggregator.transfers;
 import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,8 @@ import java.util.concurrent.Semaphore;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rounds.ChildMonitor;
 import org.nareva.aggregator.rounds.RoundRole;
+import org.nareva.aggregator.signing.SummarySignatures;
+import org.nareva.aggregator.state.Combinations;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.FailureDetector.Contact;
 import org.nareva.aggregator.state.GroupTransitions;
@@ -28,12 +31,16 @@ import org.nareva.documents.PayloadKind;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.SiteHeader;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Combination;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.PlanRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.Reservation;
 import org.nareva.protocol.v1.ShareBundle;
+import org.nareva.protocol.v1.SummaryStep;
+import org.nareva.replication.Futures;
 import org.nareva.replication.PayloadWriter;
 import org.nareva.storage.BlobId;
 
@@ -55,10 +62,12 @@ final class UploadValidator {
   private final LocalReplica replica;
   private final RoundRole role;
   private final ChildMonitor children;
+  private final SummaryQueue queue;
   private final AcceptanceBatcher acceptances =
       new AcceptanceBatcher(this::listAwaitedSites, this::getMaxAcceptanceDelay);
 
-  UploadValidator(LocalReplica replica, RoundRole role, ChildMonitor children) {
+  UploadValidator(LocalReplica replica, RoundRole role, ChildMonitor children, SummaryQueue queue) {
+    this.queue = queue;
     this.children = children;
     this.replica = replica;
     this.role = role;
@@ -89,7 +98,23 @@ final class UploadValidator {
       // The call that reserved the offer may have failed before the tier above recorded it.
       LocalReplica.awaitResult(role.recordUpstream(offer));
     }
-    return Reservation.newBuilder().setOffset(offset).build();
+    return Reservation.newBuilder()
+        .setOffset(offset)
+        .setIsQueued(!queue.admitUpload(childId, repeated))
+        .build();
+  }
+
+  /** Returns the next step of a region whose summary is queued, or its receipt. */
+  SummaryStep planSummary(String regionId, String replicaId, PlanRequest request)
+      throws InterruptedException {
+    SummaryStep step = queue.awaitStep(regionId, replicaId, request);
+    Round round = replica.getRound();
+    Optional<Receipt> receipt = findReceipt(round, request.getRound(), regionId);
+    if (receipt.isPresent()) {
+      return SummaryStep.newBuilder().setReceipt(confirmReceipt(receipt.get())).build();
+    }
+    Rounds.requireCollecting(round, request.getRound());
+    return step;
   }
 
   /** Commits the offer in this group and at the tier above, in parallel. */
@@ -113,6 +138,7 @@ final class UploadValidator {
   Receipt acceptPayload(
       Round round, Child child, PayloadWriter writer, UploadFingerprint fingerprint)
       throws IOException, InterruptedException {
+    queue.releaseSlot(child.getId());
     writer.finish();
     Offer offer = child.getOffer();
     RoundSpec spec = replica.getSpec(round.getSpec());
@@ -132,6 +158,60 @@ final class UploadValidator {
     acceptances.commitInBatch(
         child.getId(), () -> replica.commit(accept, List.of(getPayloadId(offer))));
     return confirmReceipt(createReceipt(round, child));
+  }
+
+  /** Refuses a combination whose regions, size or signature do not fit {@code round}. */
+  void verifyCombination(Round round, String regionId, Combination combination) {
+    RoundSpec spec = replica.getSpec(round.getSpec());
+    var _ = Combinations.listRegions(round, regionId, combination, spec);
+    SummarySignatures.verifySummary(
+        Combinations.createSummary(regionId, combination), spec, replica.getRoster());
+  }
+
+  /**
+   * Finishes and verifies the upload of a combination, and commits the acceptance of its regions.
+   * Wrong content rejects nobody, since any region that added it may be at fault.
+   */
+  Receipt acceptCombination(
+      Round round,
+      Child uploader,
+      Combination combination,
+      PayloadWriter writer,
+      UploadFingerprint fingerprint)
+      throws IOException, InterruptedException {
+    queue.releaseSlot(uploader.getId());
+    writer.finish();
+    RoundSpec spec = replica.getSpec(round.getSpec());
+    List<Child> regions = Combinations.listRegions(round, uploader.getId(), combination, spec);
+    List<Header> headers = new ArrayList<>();
+    regions.forEach(
+        region -> headers.addAll(SiteHeader.parseAll(region.getOffer().getHeadersList())));
+    if (!fingerprint.matches(SiteHeader.sumFingerprints(headers, spec))) {
+      throw new RefusedException(
+          Reason.FINGERPRINT_MISMATCH,
+          "the combination's fingerprint differs from that of " + combination.getRegionIdsList());
+    }
+    List<CompletableFuture<Child>> checks =
+        regions.stream().map(region -> Futures.startTask(() -> checkShares(region, spec))).toList();
+    var _ =
+        LocalReplica.awaitResult(CompletableFuture.allOf(checks.toArray(CompletableFuture[]::new)));
+    writer.awaitMajority();
+    replica.commit(
+        Combinations.createAcceptance(round.getNumber(), regions),
+        List.of(Blobs.toId(combination.getPayload())));
+    queue.answerCalls();
+    return confirmReceipt(createReceipt(round, uploader));
+  }
+
+  /** Shares that match their signed hashes are the region's own, whoever uploaded them. */
+  private Child checkShares(Child region, RoundSpec spec) throws IOException, InterruptedException {
+    ShareBundle shares = replica.readShares(region, spec);
+    try {
+      role.checkShares(region.getOffer(), shares, spec);
+      return region;
+    } catch (RefusedException e) {
+      throw rejectChild(spec.getRound(), region.getId(), e);
+    }
   }
 
   /** A site that was heard within this time cannot count as silent until after the same again. */

@@ -24,6 +24,7 @@ import org.nareva.client.Blobs;
 import org.nareva.documents.PayloadKind;
 import org.nareva.documents.RoundSpec;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Combination;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
@@ -52,9 +53,14 @@ final class Uploads {
   private static final int SUMMARY_READ_AHEAD_COUNT = 3;
 
   private record OpenUpload(
-      Round round, Child child, PayloadWriter writer, UploadFingerprint fingerprint) {
+      Round round,
+      Child child,
+      @Nullable Combination combination,
+      PayloadWriter writer,
+      UploadFingerprint fingerprint) {
     long getSize() {
-      return child.getOffer().getPayload().getSize();
+      return (combination == null ? child.getOffer().getPayload() : combination.getPayload())
+          .getSize();
     }
   }
 
@@ -188,7 +194,12 @@ final class Uploads {
           sendReceipt(validator.confirmReceipt(receipt.get()));
           return;
         }
-        upload = openUpload(chunk.getRound());
+        // The chunk's byte strings share a pooled array.
+        Combination combination =
+            chunk.hasCombination() && replica.tier == Tier.NATIONAL
+                ? Combination.parseFrom(chunk.getCombination().toByteArray())
+                : null;
+        upload = openUpload(chunk.getRound(), combination);
         nextOffset = chunk.getOffset();
         if (ended.get()) {
           releaseResources();
@@ -217,9 +228,12 @@ final class Uploads {
       Thread.startVirtualThread(() -> runStep(wait));
     }
 
-    private OpenUpload openUpload(long number) throws IOException, InterruptedException {
+    private OpenUpload openUpload(long number, @Nullable Combination combination)
+        throws IOException, InterruptedException {
       if (isCopy) {
-        replica.applied.stateChanged.waitUntil(() -> hasOffer(number), COPY_RESERVATION_TIMEOUT);
+        List<String> ids = combination == null ? List.of(childId) : combination.getRegionIdsList();
+        replica.applied.stateChanged.waitUntil(
+            () -> hasOffers(number, ids), COPY_RESERVATION_TIMEOUT);
       }
       Round round = replica.getRound();
       Rounds.requireCollecting(round, number);
@@ -230,18 +244,28 @@ final class Uploads {
       if (!child.hasOffer()) {
         throw new RefusedException(Reason.NOT_RESERVED, childId + " has no reservation");
       }
-      BlobId id = Blobs.toId(child.getOffer().getPayload());
       RoundSpec spec = replica.getSpec(round.getSpec());
+      if (combination != null) {
+        validator.verifyCombination(round, childId, combination);
+      }
+      BlobId id =
+          Blobs.toId(
+              combination == null ? child.getOffer().getPayload() : combination.getPayload());
       PayloadKind kind = PayloadKind.fromSiteCount(child.getOffer().getHeadersCount());
       PayloadWriter writer =
           replica.getPayloads().openUpload(id, /* isDirect= */ replica.tier == Tier.NATIONAL);
       return new OpenUpload(
-          round, child, writer, new UploadFingerprint(writer, spec, kind, replica.work));
+          round,
+          child,
+          combination,
+          writer,
+          new UploadFingerprint(writer, spec, kind, replica.work));
     }
 
-    private boolean hasOffer(long number) {
+    private boolean hasOffers(long number, List<String> childIds) {
       Round round = replica.getRound();
-      return round.getNumber() == number && Rounds.getChild(round, childId).hasOffer();
+      return round.getNumber() == number
+          && childIds.stream().allMatch(id -> Rounds.getChild(round, id).hasOffer());
     }
 
     /** Skips the bytes that this replica already has. Returns false if the followers lag. */
@@ -280,6 +304,14 @@ final class Uploads {
         if (isCopy) {
           open.writer().finish();
           sendReceipt(Receipt.getDefaultInstance());
+        } else if (open.combination() != null) {
+          sendReceipt(
+              validator.acceptCombination(
+                  open.round(),
+                  open.child(),
+                  open.combination(),
+                  open.writer(),
+                  open.fingerprint()));
         } else {
           sendReceipt(
               validator.acceptPayload(
@@ -287,7 +319,10 @@ final class Uploads {
         }
       } catch (CorruptPayloadException e) {
         // The first mismatch may be this group's own stored prefix, so the child starts again.
-        boolean isRepeated = !isCopy && Objects.equals(mismatchRounds.put(childId, number), number);
+        boolean isRepeated =
+            !isCopy
+                && open.combination() == null
+                && Objects.equals(mismatchRounds.put(childId, number), number);
         String detail = "the uploaded bytes do not match the payload's hash";
         throw isRepeated
             ? validator.rejectChild(

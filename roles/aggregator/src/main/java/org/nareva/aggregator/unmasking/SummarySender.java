@@ -74,20 +74,26 @@ public final class SummarySender {
               .build());
       return;
     }
+    RoundSpec spec = replica.getSpec(round.getSpec());
     ReplicaSignature signature =
-        SummarySignatures.signSummary(
-            replica.config.getIdentity(), Blobs.toRef(summary), replica.getSpec(round.getSpec()));
+        SummarySignatures.signSummary(replica.config.getIdentity(), Blobs.toRef(summary), spec);
     Command.Builder outcome = Commands.forRound(number).setAssignmentNumber(assignmentNumber);
     try {
-      national.deliver(
+      Offer offer =
           Offer.newBuilder()
               .setRound(number)
               .setPayload(Blobs.toRef(summary))
               .setSignature(signature)
               .setAssignmentNumber(assignmentNumber)
               .addAllHeaders(Rounds.getAcceptedHeaders(round))
-              .build(),
-          file);
+              .build();
+      while (national.deliverUnlessQueued(offer, file).isEmpty()) {
+        try (var queued = new QueuedSummary(replica, national, offer, file, spec)) {
+          if (queued.performSteps()) {
+            break;
+          }
+        }
+      }
       outcome.setConfirmDelivery(Commands.MARKER);
     } catch (RefusedException e) {
       outcome.setRefuse(e.getRefusal());

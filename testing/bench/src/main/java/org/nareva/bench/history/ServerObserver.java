@@ -45,6 +45,7 @@ import org.nareva.protocol.v1.Proposal;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.Reservation;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.SummaryStep;
 import org.nareva.protocol.v1.UnmaskRequest;
 import org.nareva.protocol.v1.UploadChunk;
 import org.nareva.protocol.v1.Vote;
@@ -170,6 +171,8 @@ public final class ServerObserver implements ServerInterceptor {
         if (reservation.hasReceipt()) {
           recordResponse(reservation.getReceipt());
         }
+      } else if (response instanceof SummaryStep step && step.hasReceipt()) {
+        recordResponse(step.getReceipt());
       } else if (national && response instanceof Receipt receipt) {
         recorder.append(new SummaryAccepted(node, receipt.getChildId(), receipt.getRound()));
       } else if (request instanceof UnmaskRequest unmask) {

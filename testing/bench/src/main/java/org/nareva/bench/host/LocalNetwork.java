@@ -82,14 +82,10 @@ final class LocalNetwork implements Network {
       Set<Member> targets = new LinkedHashSet<>(roster.getReplicas(dialer.group()));
       if (dialer.role() == Role.REGION) {
         targets.addAll(roster.getReplicas(Roster.NATIONAL_GROUP));
-        roster.getRegionIds().stream()
-            .map(regionId -> listServingReplicas(roster, regionId))
-            .filter(replicas -> replicas.contains(dialer))
-            .forEach(targets::addAll);
       } else {
         targets.addAll(roster.getKeyHolders());
-        roster.getRegionIds().forEach(regionId -> targets.addAll(roster.getReplicas(regionId)));
       }
+      roster.getRegionIds().forEach(regionId -> targets.addAll(roster.getReplicas(regionId)));
       targets.remove(dialer);
       for (Member target : targets) {
         boolean isNational = dialer.role() == Role.NATIONAL || target.role() == Role.NATIONAL;

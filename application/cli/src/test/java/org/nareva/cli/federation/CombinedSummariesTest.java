@@ -1,0 +1,187 @@
+package org.nareva.cli.federation;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nareva.cli.federation.InProcessFederation.TIMEOUT;
+import static org.nareva.cli.federation.InProcessFederation.waitUntil;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.aggregator.state.CombinationPlanner;
+import org.nareva.config.Budget;
+import org.nareva.config.FederationFile;
+import org.nareva.config.Provisioner;
+import org.nareva.config.Role;
+import org.nareva.config.Roster;
+import org.nareva.config.Schedule;
+import org.nareva.config.Settings;
+import org.nareva.protocol.v1.RoundResult;
+
+/** Each test runs one round, in which blocked uploads fill the slots and three regions queue. */
+class CombinedSummariesTest {
+  private static final int QUEUED_COUNT = 3;
+  private static final int REGION_COUNT = CombinationPlanner.SLOT_COUNT + QUEUED_COUNT;
+  private static final int ROUND_COUNT = 5;
+
+  @TempDir static Path directory;
+  private static InProcessFederation federation;
+
+  private final CountDownLatch uploadsReleased = new CountDownLatch(1);
+  private final Set<String> uploaderIds = ConcurrentHashMap.newKeySet();
+  private final List<String> failures = new CopyOnWriteArrayList<>();
+
+  /** The replicas that have held the sum of all queued regions. */
+  private final List<String> holderIds = new CopyOnWriteArrayList<>();
+
+  private volatile Consumer<String> pairListener = _ -> {};
+
+  @BeforeAll
+  static void startFederation() throws IOException {
+    Duration grace = TIMEOUT.multipliedBy(2);
+    var schedule = new Schedule(Duration.ZERO, TIMEOUT, grace, TIMEOUT, TIMEOUT, ROUND_COUNT, true);
+    Settings settings =
+        Settings.create(
+            InProcessFederation.DIMENSION, new Budget(8, 1e-6, ROUND_COUNT), 8, schedule);
+    federation =
+        new InProcessFederation(
+            Provisioner.create(
+                FederationFile.createLocal(settings, Collections.nCopies(REGION_COUNT, 8), 1, 3),
+                directory.resolve("federation")));
+    federation.startNodes();
+  }
+
+  @AfterAll
+  static void stopFederation() {
+    federation.close();
+  }
+
+  @Test
+  void queuedRegionsAreAcceptedWithOneFile() throws Exception {
+    FutureTask<RoundResult> round = startRound();
+    waitUntil(() -> !holderIds.isEmpty());
+
+    finishRound(round);
+
+    assertThat(uploaderIds).hasSize(CombinationPlanner.SLOT_COUNT + 1);
+  }
+
+  @Test
+  void wrongSumRejectsNoRegion() throws Exception {
+    var isDamaged = new AtomicBoolean();
+    pairListener =
+        holderId -> {
+          if (!isDamaged.getAndSet(true)) {
+            damageCombination(holderId);
+          }
+        };
+    FutureTask<RoundResult> round = startRound();
+    waitUntil(() -> !holderIds.isEmpty());
+
+    finishRound(round);
+
+    assertThat(failures).anyMatch(failure -> failure.contains("fingerprint differs"));
+  }
+
+  @Test
+  void restartedHolderLosesNoRegion() throws Exception {
+    FutureTask<RoundResult> round = startRound();
+    waitUntil(() -> !holderIds.isEmpty());
+
+    federation.stopNode(holderIds.getFirst());
+    federation.startNode(holderIds.getFirst());
+
+    finishRound(round);
+  }
+
+  @Test
+  void nationalFailoverLosesNoRegion() throws Exception {
+    FutureTask<RoundResult> round = startRound();
+    waitUntil(() -> !holderIds.isEmpty());
+
+    String leaderId = federation.awaitLeaderId(Roster.NATIONAL_GROUP);
+    federation.stopNode(leaderId);
+    federation.startNode(leaderId);
+
+    finishRound(round);
+  }
+
+  @Test
+  void regionsThatCannotReachEachOtherUploadTheirOwnSummaries() throws Exception {
+    federation.isLinkCut =
+        (first, second) ->
+            first.role() == Role.REGION && second.role() == Role.REGION && !first.equals(second);
+    try {
+      FutureTask<RoundResult> round = startRound();
+      waitUntil(() -> !failures.isEmpty());
+
+      finishRound(round);
+    } finally {
+      federation.isLinkCut = (_, _) -> false;
+    }
+
+    assertThat(uploaderIds).hasSize(REGION_COUNT);
+  }
+
+  private FutureTask<RoundResult> startRound() {
+    federation.aggregatorListener = this::handleEvent;
+    var round = new FutureTask<>(federation::runOneRound);
+    Thread.startVirtualThread(round);
+    return round;
+  }
+
+  private void finishRound(FutureTask<RoundResult> round) throws Exception {
+    uploadsReleased.countDown();
+    RoundResult result = round.get();
+    assertThat(result.getRefusedChildrenMap()).isEmpty();
+    assertThat(result.getSiteCount()).isEqualTo(8 * REGION_COUNT);
+    RoundTest.assertAggregateIsExact(federation, "national-0", result.getVersion(), directory);
+  }
+
+  private void handleEvent(String nodeId, AggregatorEvent event) {
+    switch (event) {
+      case AggregatorEvent.UploadProgressed upload when nodeId.startsWith("national") -> {
+        uploaderIds.add(upload.childId());
+        try {
+          uploadsReleased.await();
+        } catch (InterruptedException _) {
+          Thread.currentThread().interrupt();
+        }
+      }
+      case AggregatorEvent.SummariesCombined sum when sum.regionIds().size() == QUEUED_COUNT ->
+          holderIds.add(nodeId);
+      case AggregatorEvent.SummariesCombined _ -> pairListener.accept(nodeId);
+      case AggregatorEvent.StepFailed failure when failure.step().equals("CombineSummaries") ->
+          failures.add(failure.cause().toString());
+      default -> {}
+    }
+  }
+
+  /** Zeros are valid residues, and the next addition hashes its own result. */
+  private static void damageCombination(String holderId) {
+    Path file =
+        federation.getStartedConfig(holderId).getDataDirectory().resolve("combination-0.tmp");
+    try (FileChannel channel = FileChannel.open(file, WRITE)) {
+      channel.write(ByteBuffer.allocate(64), 0);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
