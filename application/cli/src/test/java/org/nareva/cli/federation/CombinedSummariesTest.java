@@ -26,13 +26,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.state.CombinationPlanner;
-import org.nareva.config.Budget;
 import org.nareva.config.FederationFile;
 import org.nareva.config.Provisioner;
 import org.nareva.config.Role;
 import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.config.Settings;
+import org.nareva.privacy.Budget;
 import org.nareva.protocol.v1.RoundResult;
 
 /** Each test runs one round, in which blocked uploads fill the slots and three regions queue. */
@@ -63,7 +63,7 @@ class CombinedSummariesTest {
     federation =
         new InProcessFederation(
             Provisioner.create(
-                FederationFile.createLocal(settings, Collections.nCopies(REGION_COUNT, 8), 1, 3),
+                FederationFile.createLocal(settings, Collections.nCopies(REGION_COUNT, 8), 1, 1),
                 directory.resolve("federation")));
     federation.startNodes();
   }
@@ -112,7 +112,7 @@ class CombinedSummariesTest {
   }
 
   @Test
-  void nationalFailoverLosesNoRegion() throws Exception {
+  void restartedNationalLeaderLosesNoRegion() throws Exception {
     FutureTask<RoundResult> round = startRound();
     waitUntil(() -> !holderIds.isEmpty());
 

@@ -39,6 +39,7 @@ import org.nareva.documents.PayloadFormat;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.SiteHeader;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
@@ -93,7 +94,7 @@ public final class LocalReplica implements AutoCloseable {
       new RecoveryGrace(System.nanoTime() - Duration.ofDays(3650).toNanos());
 
   /** The files that this replica holds for queued regions, which other regions may download. */
-  public final Map<BlobId, Path> heldSummaries;
+  public final Map<BlobRef, Path> heldSummaries;
 
   private final CommandBatcher batcher;
   private final Map<String, ManagedChannel> peerChannels = new ConcurrentHashMap<>();

@@ -84,7 +84,7 @@ public final class Downloads {
       throw new RefusedException(
           Reason.MALFORMED, "offset " + request.getOffset() + " is outside [0, " + id.size() + "]");
     }
-    Path summary = replica.heldSummaries.get(id);
+    Path summary = replica.heldSummaries.get(request.getBlob());
     boolean isSummary = summary != null && Callers.getCaller().role() == Role.REGION;
     FileLease lease =
         isSummary

@@ -10,7 +10,6 @@ import org.nareva.aggregator.rounds.RoundRole;
 import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
 import org.nareva.aggregator.state.Tier;
-import org.nareva.client.Blobs;
 import org.nareva.config.Member;
 import org.nareva.config.Role;
 import org.nareva.protocol.v1.AggregatorGrpc;
@@ -81,8 +80,7 @@ public final class TransferHandlers {
     // A restored national group fetches a region's copies, and another region its held summary.
     Member caller = Callers.getCaller();
     boolean isHeldSummary =
-        caller.role() == Role.REGION
-            && replica.heldSummaries.containsKey(Blobs.toId(request.getBlob()));
+        caller.role() == Role.REGION && replica.heldSummaries.containsKey(request.getBlob());
     if (isHeldSummary || (caller.role() == Role.NATIONAL && replica.tier == Tier.REGIONAL)) {
       request = request.toBuilder().setForRound(true).build();
     } else {

@@ -73,7 +73,7 @@ final class QueuedSummary implements AutoCloseable {
             .build();
     held = own;
     heldFile = ownFile;
-    replica.heldSummaries.put(Blobs.toId(own.getPayload()), ownFile);
+    replica.heldSummaries.put(own.getPayload(), ownFile);
   }
 
   /**
@@ -114,7 +114,7 @@ final class QueuedSummary implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    replica.heldSummaries.remove(Blobs.toId(held.getPayload()));
+    replica.heldSummaries.remove(held.getPayload());
     for (String name : FILE_NAMES) {
       deleteFile(replica.getWorkFile(name));
     }
@@ -203,8 +203,8 @@ final class QueuedSummary implements AutoCloseable {
 
   private void holdFile(Combination combination, Path file) throws IOException {
     Path previousFile = heldFile;
-    replica.heldSummaries.remove(Blobs.toId(held.getPayload()));
-    replica.heldSummaries.put(Blobs.toId(combination.getPayload()), file);
+    replica.heldSummaries.remove(held.getPayload());
+    replica.heldSummaries.put(combination.getPayload(), file);
     held = combination;
     heldFile = file;
     if (!previousFile.equals(ownFile)) {
