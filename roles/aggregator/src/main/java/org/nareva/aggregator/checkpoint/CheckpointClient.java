@@ -183,20 +183,28 @@ public final class CheckpointClient {
   }
 
   /**
-   * Returns an upper bound on the number of versions that were served before this call. It waits
-   * for all holders unless 5 confirm {@code knownCount}.
+   * Returns an upper bound on the number of versions that were served before this call. It returns
+   * once 5 holders confirm {@code knownCount}, or no further answer could lower the bound.
    */
   public long fetchServedBound(long knownCount) throws InterruptedException {
+    List<Member> holders = roster.get().getKeyHolders();
     Replies<Long> replies =
         calls.callAll(
-            roster.get().getKeyHolders(),
+            holders,
             (_, holder) -> holder.getCertifiedCount(),
-            counts -> isQuorum(counts.stream().filter(count -> count <= knownCount).toList()),
+            counts -> isQuorum(counts) && isBoundFinal(counts, holders.size(), knownCount),
             Duration.ZERO);
-    return requireQuorum("confirmed the latest version", replies).values().stream()
-        .sorted()
-        .toList()
-        .get(Roster.KEY_THRESHOLD - 1);
+    return computeBound(requireQuorum("confirmed the latest version", replies).values());
+  }
+
+  private static boolean isBoundFinal(Collection<Long> counts, int holderCount, long knownCount) {
+    long bound = computeBound(counts);
+    long lowerCount = counts.stream().filter(count -> count < bound).count();
+    return bound <= knownCount || lowerCount + holderCount - counts.size() < Roster.KEY_THRESHOLD;
+  }
+
+  private static long computeBound(Collection<Long> counts) {
+    return counts.stream().sorted().toList().get(Roster.KEY_THRESHOLD - 1);
   }
 
   /** Returns the records of {@code checkpoint} from {@code firstNumber} on, oldest first. */

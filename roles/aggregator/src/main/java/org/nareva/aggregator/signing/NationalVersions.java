@@ -26,6 +26,9 @@ import org.nareva.protocol.v1.VersionChain;
 public final class NationalVersions implements VersionSource {
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(3);
 
+  /** The four round trips from a certificate's first stored copy to a served version. */
+  private static final Duration CERTIFICATION_TIMEOUT = Duration.ofMillis(500);
+
   private final LocalReplica replica;
   private final SignatureCollector signatures;
   private final CheckpointClient holders;
@@ -81,8 +84,7 @@ public final class NationalVersions implements VersionSource {
 
   /** Returns a served version that is no older than any that was served before this call. */
   private long confirmLatest() throws InterruptedException {
-    long bound =
-        holders.fetchServedBound(ServedVersions.getCount(Tier.NATIONAL, replica.getState()));
+    long bound = fetchServedBound();
     if (bound == 0) {
       throw new RefusedException(Reason.BUSY, "the key holders have certified no version yet");
     }
@@ -93,6 +95,19 @@ public final class NationalVersions implements VersionSource {
             replica.recovery.hasConfirmedTerm()
                 && ServedVersions.findLatest(state).orElse(-1) >= bound - 1);
     return ServedVersions.getCount(Tier.NATIONAL, replica.getState()) - 1;
+  }
+
+  /**
+   * While the holders store a saved version, a silent one decides whether the bound includes it. So
+   * this first waits for that version instead of for the holder.
+   */
+  private long fetchServedBound() throws InterruptedException {
+    long bound = holders.fetchServedBound(replica.getState().getVersionsCount());
+    return replica.applied.stateChanged.waitUntil(
+            () -> ServedVersions.getCount(Tier.NATIONAL, replica.getState()) >= bound,
+            CERTIFICATION_TIMEOUT)
+        ? bound
+        : holders.fetchServedBound(ServedVersions.getCount(Tier.NATIONAL, replica.getState()));
   }
 
   private void awaitState(long number, Predicate<GroupState> condition)

@@ -70,10 +70,9 @@ final class SummaryQueue {
     var step = new CompletableFuture<SummaryStep>();
     synchronized (this) {
       Round round = refreshPlanner();
+      Rounds.requirePhase(round, request.getRound(), Phase.PHASE_COLLECTING, Phase.PHASE_ENDED);
       Child region = Rounds.getChild(round, regionId);
-      if (round.getNumber() != request.getRound()
-          || !region.hasOffer()
-          || !Rounds.isUndecided(region)) {
+      if (!region.hasOffer() || !Rounds.isUndecided(region)) {
         return UPLOAD_OWN; // Reserve then gives the receipt or the refusal.
       }
       planner.recordRequest(regionId, replicaId, request, System.nanoTime());
