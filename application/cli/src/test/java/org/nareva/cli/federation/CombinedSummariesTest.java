@@ -1,5 +1,6 @@
 package org.nareva.cli.federation;
 
+import org.nareva.tensors.ChannelChunks;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nareva.cli.federation.InProcessFederation.TIMEOUT;
@@ -165,11 +166,11 @@ class CombinedSummariesTest {
           Thread.currentThread().interrupt();
         }
       }
-      case AggregatorEvent.SummariesCombined sum when sum.regionIds().size() == QUEUED_COUNT ->
+      case AggregatorEvent.SummariesCombined(_, List<String> ids) when ids.size() == QUEUED_COUNT ->
           holderIds.add(nodeId);
       case AggregatorEvent.SummariesCombined _ -> pairListener.accept(nodeId);
-      case AggregatorEvent.StepFailed failure when failure.step().equals("CombineSummaries") ->
-          failures.add(failure.cause().toString());
+      case AggregatorEvent.StepFailed(String step, Throwable cause) when step.equals("CombineSummaries") ->
+          failures.add(cause.toString());
       default -> {}
     }
   }
@@ -179,7 +180,7 @@ class CombinedSummariesTest {
     Path file =
         federation.getStartedConfig(holderId).getDataDirectory().resolve("combination-0.tmp");
     try (FileChannel channel = FileChannel.open(file, WRITE)) {
-      channel.write(ByteBuffer.allocate(64), 0);
+      ChannelChunks.writeFully(channel, 0, ByteBuffer.allocate(64));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

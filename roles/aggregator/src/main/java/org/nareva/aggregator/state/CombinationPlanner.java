@@ -124,12 +124,12 @@ public final class CombinationPlanner {
           || batch.listRegionIds().stream().anyMatch(decidedIds::contains)) {
         dissolveBatch(batch);
         slotOwnerIds.removeIf(decidedIds::contains);
-      } else if (batch.isUploading || batch.addend != null) {
-        continue;
-      } else if (slotOwnerIds.size() < SLOT_COUNT || waitNanos >= timeout.toNanos() / 2) {
-        startUpload(batch);
-      } else {
-        unpaired = unpaired == null ? batch : pairBatches(unpaired, batch);
+      } else if (!batch.isUploading && batch.addend == null) {
+        if (slotOwnerIds.size() < SLOT_COUNT || waitNanos >= timeout.toNanos() / 2) {
+          startUpload(batch);
+        } else {
+          unpaired = unpaired == null ? batch : pairBatches(unpaired, batch);
+        }
       }
     }
   }

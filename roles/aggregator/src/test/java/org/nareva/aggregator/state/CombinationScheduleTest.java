@@ -1,5 +1,6 @@
 package org.nareva.aggregator.state;
 
+import org.nareva.aggregator.v1.Summary;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -90,9 +91,11 @@ class CombinationScheduleTest {
           var _ = tryCommit(lateCommands.get(random.nextInt(lateCommands.size())));
         }
       }
-      lateCommands.forEach(this::tryCommit);
+      for (Command command : lateCommands) {
+        var _ = tryCommit(command);
+      }
       return Derivations.getAcceptedSummaries(national.getRound()).stream()
-          .map(summary -> summary.getPayload())
+          .map(Summary::getPayload)
           .toList();
     }
 
