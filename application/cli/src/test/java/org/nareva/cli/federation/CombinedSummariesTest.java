@@ -1,6 +1,5 @@
 package org.nareva.cli.federation;
 
-import org.nareva.tensors.ChannelChunks;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nareva.cli.federation.InProcessFederation.TIMEOUT;
@@ -35,6 +34,7 @@ import org.nareva.config.Schedule;
 import org.nareva.config.Settings;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.v1.RoundResult;
+import org.nareva.tensors.ChannelChunks;
 
 /** Each test runs one round, in which blocked uploads fill the slots and three regions queue. */
 class CombinedSummariesTest {
@@ -169,7 +169,8 @@ class CombinedSummariesTest {
       case AggregatorEvent.SummariesCombined(_, List<String> ids) when ids.size() == QUEUED_COUNT ->
           holderIds.add(nodeId);
       case AggregatorEvent.SummariesCombined _ -> pairListener.accept(nodeId);
-      case AggregatorEvent.StepFailed(String step, Throwable cause) when step.equals("CombineSummaries") ->
+      case AggregatorEvent.StepFailed(String step, Throwable cause)
+          when step.equals("CombineSummaries") ->
           failures.add(cause.toString());
       default -> {}
     }

@@ -1,6 +1,5 @@
 package org.nareva.aggregator.state;
 
-import org.nareva.aggregator.v1.Summary;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.CombinedAcceptance;
 import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.Summary;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Combination;
