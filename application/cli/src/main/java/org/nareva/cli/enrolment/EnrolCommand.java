@@ -104,6 +104,12 @@ final class EnrolCommand {
         description = "Default: that of --address.")
     @Nullable String listenHost;
 
+    @Option(
+        names = "--data-directory",
+        paramLabel = "PATH",
+        description = "Where the node keeps its state. Default: DIRECTORY/data.")
+    @Nullable Path dataDirectory;
+
     @Option(names = "--csv", paramLabel = "FILE", description = "For a site: its records.")
     @Nullable Path csvFile;
 
@@ -121,7 +127,8 @@ final class EnrolCommand {
 
     @Override
     Path generateKeys() throws IOException {
-      return NodeDirectory.create(directory, createPlan(), RootKey.parsePublicKey(rootPublicKey));
+      return NodeDirectory.create(
+          directory, dataDirectory, createPlan(), RootKey.parsePublicKey(rootPublicKey));
     }
 
     private NodePlan createPlan() {
