@@ -28,17 +28,16 @@ public enum TaskKind {
    * @throws IllegalArgumentException or {@link ConfigException} if they are invalid
    */
   public Analysis parseAnalysis(Settings settings, JsonNode parameters) {
-    switch (this) {
+    return switch (this) {
       case TRAINING -> throw new ConfigException("a training task has no analysis");
       case STATISTICS -> throw new ConfigException("this release has no statistics");
       case EVALUATION -> {
         ConfigException.require(
             settings.unit() == PrivacyUnit.PATIENT && settings.optimizer() == Optimizer.AVERAGING,
             "an evaluation needs privacy.unit \"patient\" and the optimizer \"averaging\"");
-        return new ModelEvaluation(EvaluationRequest.parse(parameters), settings.records());
+        yield new ModelEvaluation(EvaluationRequest.parse(parameters), settings.records());
       }
-    }
-    throw new AssertionError(this);
+    };
   }
 
   static TaskKind parse(String name) {
