@@ -25,6 +25,7 @@ import org.nareva.cli.operator.ReseedCommand;
 import org.nareva.cli.operator.StatusCommand;
 import org.nareva.cli.records.RecordsCommand;
 import org.nareva.cli.simulate.SimulateCommand;
+import org.nareva.cli.task.QueryCommand;
 import org.nareva.cli.task.TaskCommand;
 import org.nareva.monitoring.JsonLogs;
 import org.nareva.monitoring.LibraryLogHandler;
@@ -59,6 +60,7 @@ import picocli.CommandLine.ParameterException;
       StatusCommand.class,
       RecordsCommand.class,
       TaskCommand.class,
+      QueryCommand.class,
       ModelCommand.class,
       PrivacyCommand.class,
       LedgerCommand.class,

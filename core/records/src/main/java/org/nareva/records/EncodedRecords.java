@@ -59,7 +59,8 @@ public final class EncodedRecords implements RecordSource, Closeable {
       Consumer<EncodedRecord> appender = record -> appendRecord(record, slots, source.getFile());
       summary =
           groupedByPatient
-              ? PatientGrouper.groupRecords(source, scratchDirectory, appender)
+              ? PatientGrouper.groupRecords(
+                  source::readPatientRows, dimension, scratchDirectory, appender)
               : source.readRecords(appender, _ -> {});
     } catch (UncheckedIOException e) {
       throw e.getCause();

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -26,6 +27,11 @@ final class PatientGrouper {
   private static final int LABEL_INDEX = KEY_LENGTH;
   private static final int GROUPS_INDEX = KEY_LENGTH + 1;
   private static final int FEATURES_INDEX = KEY_LENGTH + 2;
+
+  /** As {@link CsvRecords#readPatientRows}. */
+  interface PatientRows {
+    CsvSummary readPatientRows(BiConsumer<EncodedRecord, String> rows) throws IOException;
+  }
 
   private final MessageDigest digest;
   private final EncodedRecord record;
@@ -48,9 +54,9 @@ final class PatientGrouper {
    * Passes on each patient's records in file order, with the patient's number as their position.
    */
   static CsvSummary groupRecords(
-      CsvRecords source, Path scratchDirectory, Consumer<EncodedRecord> consumer)
+      PatientRows source, int dimension, Path scratchDirectory, Consumer<EncodedRecord> consumer)
       throws IOException {
-    var grouper = new PatientGrouper(source.getDimension(), consumer);
+    var grouper = new PatientGrouper(dimension, consumer);
     try (var sorter =
         new ExternalSorter(scratchDirectory, PatientGrouper::compareKeys, MAX_RUN_SIZE)) {
       CsvSummary summary =
@@ -64,6 +70,8 @@ final class PatientGrouper {
               });
       sorter.visitRows(row -> grouper.emitRow(row, summary));
       return summary;
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 

@@ -26,8 +26,16 @@ final class RecordTable implements Closeable {
       "the row is a second header with other names or another order; use one header in the whole"
           + " file";
 
-  /** A column that the header must have. */
-  record Column(String name, ColumnType type) {}
+  /**
+   * A column that the header must have.
+   *
+   * @param isLenient whether an invalid cell is a missing value, instead of an invalid row
+   */
+  record Column(String name, ColumnType type, boolean isLenient) {
+    Column(String name, ColumnType type) {
+      this(name, type, /* isLenient= */ false);
+    }
+  }
 
   interface RowVisitor {
     /** {@code cells} are in the order of the columns, and {@code fields} in that of the header. */
@@ -67,7 +75,14 @@ final class RecordTable implements Closeable {
     numbers = new NumberColumns(source, declaration, encoding);
     ids = new PatientIds(declaration);
     labels = schema == null ? null : new LabelParser(schema);
-    String id = schema == null ? selected.getFirst().name() : schema.patientId();
+    String id =
+        schema != null
+            ? schema.patientId()
+            : selected.stream()
+                .filter(column -> column.type() == ColumnType.PATIENT_ID)
+                .map(Column::name)
+                .findFirst()
+                .orElse(null);
     idName = id == null ? "" : id;
     idField = id == null ? -1 : names.indexOf(CellText.normalizeColumnName(id));
     List<String> expected = new ArrayList<>(selected.stream().map(Column::name).toList());
@@ -107,7 +122,7 @@ final class RecordTable implements Closeable {
     }
   }
 
-  /** Reads the header. Without a {@code schema}, the first column is the patient id. */
+  /** Reads the header. Without a {@code schema}, only {@code columns} can name a patient id. */
   static RecordTable open(
       RecordsInput input,
       Declaration declaration,
@@ -225,14 +240,8 @@ final class RecordTable implements Closeable {
         ids.requirePattern(row.fields().get(idField));
       }
       for (int index = 0; index < cells.length; index++) {
-        TypedColumn column = columns.get(index);
-        name = column.name;
-        if (row.strayQuoteIndices().contains(column.fieldIndex)) {
-          throw new InvalidCellException(
-              "the cell starts with a quote that does not enclose it; if quotes are text, declare"
-                  + " quoting = false");
-        }
-        cells[index] = column.normalizeCell(row.fields().get(column.fieldIndex));
+        name = columns.get(index).name;
+        cells[index] = readCell(row, columns.get(index));
         if (numbers.isRowAmbiguous() && numbers.doesRowContradictNotation()) {
           throw new InvalidCellException(NumberColumns.AMBIGUITY_ERROR);
         }
@@ -244,6 +253,22 @@ final class RecordTable implements Closeable {
       return;
     }
     visitor.visitRow(row.line(), cells, row.fields());
+  }
+
+  private static String readCell(Row row, TypedColumn column) throws InvalidCellException {
+    try {
+      if (row.strayQuoteIndices().contains(column.fieldIndex)) {
+        throw new InvalidCellException(
+            "the cell starts with a quote that does not enclose it; if quotes are text, declare"
+                + " quoting = false");
+      }
+      return column.normalizeCell(row.fields().get(column.fieldIndex));
+    } catch (InvalidCellException e) {
+      if (column.isLenient) {
+        return "";
+      }
+      throw e;
+    }
   }
 
   private static boolean isMissing(String cell) {

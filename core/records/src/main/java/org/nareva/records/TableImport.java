@@ -30,6 +30,9 @@ public final class TableImport {
 
     /** All. Only the id and the declared columns are checked. */
     record OwnTrainer(String patientId) implements Target {}
+
+    /** Those of a query. {@code patientId} is null under the hospital unit. */
+    record Query(QueryColumns columns, @Nullable String patientId) implements Target {}
   }
 
   public record Result(Snapshot snapshot, List<ColumnProfile> profiles) {}
@@ -101,9 +104,15 @@ public final class TableImport {
           case Target.BuiltIn(RecordSchema schema, boolean isByPatient) ->
               copyModelColumns(schema, isByPatient);
           case Target.OwnTrainer(String patientId) -> copyAllColumns(patientId);
+          case Target.Query query -> copyQueryColumns(query);
         };
     String problem = summary.findProblem().orElse(null);
-    boolean isByPatient = !(target instanceof Target.BuiltIn builtIn) || builtIn.isByPatient();
+    boolean isByPatient =
+        switch (target) {
+          case Target.BuiltIn builtIn -> builtIn.isByPatient();
+          case Target.Query query -> query.patientId() != null;
+          default -> true;
+        };
     if (problem != null && (mode == ReadMode.ATTENDED || !isByPatient)) {
       throw new InvalidRecordsException(input.getName(), problem);
     }
@@ -199,6 +208,34 @@ public final class TableImport {
     }
   }
 
+  /** Returns the dialect. */
+  private String copyQueryColumns(Target.Query query) throws IOException {
+    List<Column> columns = query.columns().listColumns();
+    String patientId = query.patientId();
+    if (patientId != null) {
+      if (RecordSchema.findUnlistedColumn(List.of(patientId), query.columns().listNames())
+          .isEmpty()) {
+        throw new InvalidRecordsException(input.getName(), "a query cannot read the patient id");
+      }
+      columns.add(new Column(patientId, ColumnType.PATIENT_ID));
+    }
+    try (var table = RecordTable.open(input, declaration, null, columns, mode)) {
+      writeHeader(columns);
+      var record = new EncodedRecord(1);
+      table.visitRows(
+          (line, cells, _) -> {
+            record.reset(line);
+            if (writeRow(
+                line, List.of(cells), columns, patientId == null ? -1 : cells.length - 1)) {
+              summary.addRecord(record);
+            }
+          },
+          this::skipRow,
+          summary);
+      return table.describeDialect();
+    }
+  }
+
   private void writeHeader(List<Column> columns) throws IOException {
     columns.forEach(column -> typesByName.put(column.name(), column.type()));
     formatRow(Snapshot.PATIENT_COLUMN, columns.stream().map(Column::name).toList());
@@ -210,7 +247,9 @@ public final class TableImport {
       throws IOException {
     @Nullable String idColumn = idIndex < 0 ? null : columns.get(idIndex).name();
     try {
-      formatRow(idIndex < 0 ? "" : PatientIds.normalizeId(cells.get(idIndex)), cells);
+      // A reader ignores an empty row.
+      String noPatient = cells.stream().allMatch(String::isBlank) ? "0" : "";
+      formatRow(idIndex < 0 ? noPatient : PatientIds.normalizeId(cells.get(idIndex)), cells);
     } catch (InvalidCellException e) {
       skipRow(new SkippedRow(line, Kind.INVALID, idColumn, String.valueOf(e.getMessage())));
       return false;

@@ -19,6 +19,7 @@ final class TypedColumn {
   final String name;
   final ColumnType type;
   final int fieldIndex;
+  final boolean isLenient;
 
   private final ColumnRules rules;
   private final CellEncoding encoding;
@@ -40,6 +41,7 @@ final class TypedColumn {
       throws InvalidCellException {
     name = column.name();
     type = column.type();
+    isLenient = column.isLenient();
     this.fieldIndex = fieldIndex;
     this.rules = rules;
     this.encoding = encoding;

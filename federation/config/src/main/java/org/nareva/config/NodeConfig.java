@@ -97,7 +97,9 @@ public final class NodeConfig {
     this.taskDefinition = taskDefinition;
     policy = rule == null ? base.policy : base.getPolicy().applyRule(rule);
     records = rule == null || rule.csv() == null ? base.records : new RecordsConfig.Csv(rule.csv());
-    trainer = rule == null ? null : rule.trainer();
+    boolean isQuery =
+        base.getRoster().selectTask(taskDefinition).getTaskKind() == TaskKind.STATISTICS;
+    trainer = rule == null || isQuery ? null : rule.trainer();
     file = base.file;
     directory = base.directory;
     peers = base.peers;

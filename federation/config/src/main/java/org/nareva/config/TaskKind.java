@@ -3,6 +3,7 @@ package org.nareva.config;
 import java.util.List;
 import java.util.Locale;
 import org.nareva.model.analysis.Analysis;
+import org.nareva.model.statistics.CohortQuery;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -26,12 +27,11 @@ public enum TaskKind {
    * @throws IllegalArgumentException or {@link ConfigException} if they are invalid
    */
   public Analysis parseAnalysis(Settings settings, JsonNode parameters) {
-    switch (this) {
+    return switch (this) {
       case TRAINING -> throw new ConfigException("a training task has no analysis");
-      case STATISTICS -> throw new ConfigException("this release has no statistics");
+      case STATISTICS -> CohortQuery.parse(parameters, settings.unit() == PrivacyUnit.PATIENT);
       case EVALUATION -> throw new ConfigException("this release has no evaluation");
-    }
-    throw new AssertionError(this);
+    };
   }
 
   static TaskKind parse(String name) {

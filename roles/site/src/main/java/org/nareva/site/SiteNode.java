@@ -37,6 +37,7 @@ import org.nareva.site.records.RecordsState;
 import org.nareva.site.records.SnapshotStore;
 import org.nareva.site.records.SnapshotTrainer;
 import org.nareva.site.records.SnapshotWatcher;
+import org.nareva.site.records.StatisticsTrainer;
 import org.nareva.site.release.Outbox;
 import org.nareva.site.release.ReleaseWarmUp;
 import org.nareva.site.storage.PlatformTask;
@@ -195,7 +196,7 @@ public final class SiteNode implements AutoCloseable {
   public static Trainer createTrainer(NodeConfig config, SnapshotStore store) throws IOException {
     return switch (config.getRoster().getTaskKind()) {
       case TRAINING -> createModelTrainer(config, store);
-      case STATISTICS -> throw new ConfigException("this release has no statistics");
+      case STATISTICS -> StatisticsTrainer.load(config, store);
       case EVALUATION -> throw new ConfigException("this release has no evaluation");
     };
   }

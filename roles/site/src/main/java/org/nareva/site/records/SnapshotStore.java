@@ -16,6 +16,7 @@ import org.nareva.config.NodeConfig;
 import org.nareva.config.PrivacyUnit;
 import org.nareva.config.RecordsConfig;
 import org.nareva.config.Settings;
+import org.nareva.config.TaskKind;
 import org.nareva.records.Declaration;
 import org.nareva.records.InvalidRecordsException;
 import org.nareva.records.ReadMode;
@@ -148,31 +149,40 @@ public class SnapshotStore {
       if (snapshot.isPresent()) {
         return snapshot.get();
       }
-      requireCurrentSource();
-      return publishSnapshot(getInput(), ReadMode.UNATTENDED, _ -> {}).snapshot();
+      return publishSnapshot(selectUnattendedInput(), ReadMode.UNATTENDED, _ -> {}).snapshot();
     }
   }
 
   /**
    * The export that a task shares with the first may be half-written, or older than a person's
-   * import.
+   * import. Where only a person can import, a one-round task reads the first task's snapshot.
    */
-  private void requireCurrentSource() throws IOException {
+  private RecordsInput selectUnattendedInput() throws IOException {
     NodeConfig firstConfig = config.selectFirstTask();
     if (config.getRoster().findTask().isEmpty()
         || !config.getRecords().equals(firstConfig.getRecords())) {
-      return;
+      return getInput();
     }
     var first = new SnapshotStore(firstConfig);
     Snapshot snapshot = first.findReusableSnapshot().orElse(null);
-    if (snapshot != null
-        && !(first.isCurrent(snapshot)
-            && snapshot.manifest().source().equals(getInput().getName()))) {
-      throw new IOException(
-          "the site's current records are not those of "
-              + getSource()
-              + "; run 'nareva records import'");
+    if (snapshot == null) {
+      return getInput();
     }
+    if (first.isCurrent(snapshot)) {
+      boolean isOfSource =
+          snapshot.manifest().source().equals(new RecordsInput.File(getSource()).getName());
+      if (config.getRoster().getTaskKind().isOneRound()
+          && (!isOfSource || readDeclaration().multilineCells())) {
+        return new RecordsInput.File(snapshot.directory());
+      }
+      if (isOfSource) {
+        return getInput();
+      }
+    }
+    throw new IOException(
+        "the site's current records are not those of "
+            + getSource()
+            + "; run 'nareva records import'");
   }
 
   Optional<Path> findSnapshotDirectory() {
@@ -201,6 +211,10 @@ public class SnapshotStore {
     return directory == null || readSourceStamp().replacesAtomically(readImportedStamp(directory))
         ? Optional.empty()
         : Optional.of(Snapshot.read(directory));
+  }
+
+  private Declaration readDeclaration() throws IOException {
+    return Declaration.readIfPresent(config.getFile().resolveSibling(Declaration.FILE_NAME));
   }
 
   private RecordsInput getInput() throws NoSuchFileException {
@@ -259,8 +273,7 @@ public class SnapshotStore {
         watched.equals(getSource())
             ? sourceStamp
             : SourceStamp.read(watched, config.getDataDirectory());
-    Declaration declaration =
-        Declaration.readIfPresent(config.getFile().resolveSibling(Declaration.FILE_NAME));
+    Declaration declaration = readDeclaration();
     Optional<Target> target = findTarget(declaration);
     TableImport.Result result;
     if (target.isPresent()) {
@@ -282,11 +295,25 @@ public class SnapshotStore {
     return result;
   }
 
+  /** Only the hospital and the root can name this column, never a task. */
+  private String getPatientId(Declaration declaration) {
+    return Optional.ofNullable(declaration.patientId())
+        .or(config.getRoster()::findPatientId)
+        .orElseThrow(
+            () -> new ConfigException("a query needs patient_id in " + Declaration.FILE_NAME));
+  }
+
   /** Returns nothing if the records are an own trainer's, and are not declared to be a table. */
   private Optional<Target> findTarget(Declaration declaration) {
     Settings settings = config.getRoster().getSettings();
     RecordSchema schema = settings.records();
     boolean isByPatient = settings.unit() == PrivacyUnit.PATIENT;
+    if (config.getRoster().getTaskKind() == TaskKind.STATISTICS) {
+      return Optional.of(
+          new Target.Query(
+              StatisticsTrainer.getQuery(config.getRoster()).createReader().columns(),
+              isByPatient ? getPatientId(declaration) : null));
+    }
     if (config.getTrainer().isEmpty()) {
       return Optional.of(new Target.BuiltIn(Objects.requireNonNull(schema), isByPatient));
     }

@@ -1,0 +1,127 @@
+package org.nareva.cli.federation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.nareva.cli.CommandResult.runCommand;
+import static org.nareva.cli.federation.TaskFederation.joinTask;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.cli.CommandResult;
+import tools.jackson.databind.JsonNode;
+
+class QueryTest {
+  /** Each site has 1,200 such records, of which half are in each ward. */
+  private static final String QUERY =
+      """
+      where = [{ column = "age", min = 60 }]
+      group_by = { column = "ward", values = [0, 1] }
+      statistics = [{ type = "count" }, { type = "mean", column = "age", min = 60, max = 90 }]
+      """;
+
+  @Test
+  void queryRunsBeforeTrainingAndPaysOnceThroughAFailover(@TempDir Path directory)
+      throws Exception {
+    try (var federation = new TaskFederation(directory, "patient", List.of(9), 3)) {
+      InProcessFederation nodes = federation.nodes;
+      for (int index = 0; index < 9; index++) {
+        joinTask(
+            nodes.directory.getNodeFile("region-0-site-" + index),
+            "query-*",
+            "--share=0.5",
+            index < 8 ? "--columns=age,ward" : "--columns=age");
+      }
+
+      CommandResult unconfirmed = runQuery(federation, QUERY);
+      assertThat(unconfirmed.status()).isEqualTo(2);
+      assertThat(unconfirmed.err())
+          .contains("costs each site 1.00% of the cap", "nothing is spent")
+          .containsPattern("count +\\+/- \\d");
+      assertThat(runQuery(federation, QUERY.replace("\"ward\"", "\"ID\""), "--yes").err())
+          .contains("is the patient id");
+      assertThat(runQuery(federation, QUERY, "--yes", "--share=0.95").err())
+          .contains("only 90.00% is free");
+      assertThat(federation.fetchJson("national-0", "/v1/tasks")).hasSize(1);
+
+      var running =
+          CompletableFuture.supplyAsync(
+              () -> runQuery(federation, QUERY, "--yes", "--json"), Thread::startVirtualThread);
+      InProcessFederation.waitUntil(
+          () -> running.isDone() || !nodes.payments.isEmpty(), isPaid -> isPaid);
+      String leaderId = nodes.awaitLeaderId("national");
+      nodes.stopNode(leaderId);
+      nodes.startNode(leaderId);
+      assertThat(running.get().status()).as(running.get().err()).isZero();
+      JsonNode result = running.get().parseJson();
+
+      String id = result.get("task").asString();
+      assertThat(result.get("site_count").asInt()).isEqualTo(8);
+      assertCloseTo(result.at("/rows/0"), 8 * 600, 5);
+      assertCloseTo(result.at("/rows/2"), 0, 5);
+      assertCloseTo(result.at("/rows/5"), 75, 0.05);
+      assertThat(runQuery(federation, QUERY, "--json").parseJson()).isEqualTo(result);
+      assertThat(runQuery(federation, QUERY, "--share=0.02", "--id=" + id).err())
+          .contains("is another request");
+      assertThat(federation.fetchJson("region-0-replica-1", "/v1/tasks/" + id + "/result"))
+          .isEqualTo(result);
+      assertThat(federation.requireSuccess("task", "result", id).out())
+          .containsPattern("count +ward = 1 +4\\d{3} +4\\d{3} to 4\\d{3}")
+          .contains("with 8 of 9 sites");
+      assertThat(federation.runAsOperator("model", "republish", 0, "--task=" + id).err())
+          .contains("has a result, and no models");
+
+      nodes.resumeTraining();
+      federation.awaitFinish("main", 2);
+      assertThat(federation.listPaidTasks("region-0-site-0")).containsExactly(id, "main", "main");
+      assertThat(federation.listPaidTasks("region-0-site-8")).containsExactly("main", "main");
+      federation.requireAudit("audit.json");
+    }
+  }
+
+  @Test
+  void hospitalUnitBoundsEachSite(@TempDir Path directory) throws Exception {
+    try (var federation = new TaskFederation(directory, "hospital", List.of(8), 1)) {
+      joinTask(federation.path, "*", "--share=0.9");
+      assertThat(runQuery(federation, QUERY).err()).contains("max_records is required");
+
+      CommandResult query =
+          runQuery(
+              federation,
+              "max_records = 1000\nwhere = { column = 'age', min = 60 }\nstatistics = { type = 'count' }",
+              "--yes",
+              "--json",
+              "--share=0.9");
+
+      assertThat(query.status()).as(query.err()).isZero();
+      assertCloseTo(query.parseJson().at("/rows/0"), 8 * 1000, 500);
+      federation.requireAudit("audit.json");
+    }
+  }
+
+  /** Allows 3.5 margins, which are about 7 deviations. */
+  private static void assertCloseTo(JsonNode row, double expected, double maxMargin) {
+    assertThat(row.get("estimate").asDouble()).isCloseTo(expected, within(3.5 * maxMargin));
+    assertThat(row.get("upper").asDouble() - row.get("lower").asDouble())
+        .isLessThanOrEqualTo(2 * maxMargin);
+  }
+
+  private static CommandResult runQuery(
+      TaskFederation federation, String text, String... arguments) {
+    try {
+      Path file = Files.writeString(federation.path.resolveSibling("query.toml"), text);
+      return runCommand(
+          Stream.concat(
+                  Stream.of("query", federation.path, file, "--timeout=120", "--wait=300"),
+                  Stream.of(arguments))
+              .toArray());
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+  }
+}
