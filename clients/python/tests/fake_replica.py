@@ -96,6 +96,7 @@ class FakeReplica(ThreadingHTTPServer):
         risk_calibration: str = "",
         approved_by_number: Mapping[int, int] | None = None,
         task_by_number: Mapping[int, str] | None = None,
+        metadata: dict[str, str] | None = None,
     ) -> None:
         """The records from fork_number on differ from those of the default history."""
         records: list[bytes] = []
@@ -104,7 +105,7 @@ class FakeReplica(ThreadingHTTPServer):
             task = (task_by_number or {}).get(number, "")
             version = version_counts[task]
             version_counts[task] += 1
-            weights = safetensors.numpy.save({"weight": np.full(2, number, np.float32)})
+            weights = safetensors.numpy.save({"weight": np.full(2, number, np.float32)}, metadata)
             header = encode_message("Header", site_id="site", total_spent=number)
             regions = [{"region_id": "north", "headers": [{"body": header}]}]
             manifest = encode_message("Manifest", regions=regions)

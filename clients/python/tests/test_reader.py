@@ -74,6 +74,22 @@ def test_each_task_has_its_own_numbers(replica: FakeReplica, state_file: Path) -
         mortality.get_latest_version()
 
 
+def test_result_comes_from_the_signed_file(replica: FakeReplica, state_file: Path) -> None:
+    task_by_number = dict.fromkeys([1, 2], "query")
+    replica.publish_versions(2, task_by_number=task_by_number)
+    with pytest.raises(nareva.VersionNotFoundError, match="task query has no result"):
+        nareva.ModelReader(replica.url, state_file.with_name("a.db"), task="query").load_result()
+
+    metadata = {"nareva.result": '{"rows": [7]}'}
+    replica.publish_versions(2, task_by_number=task_by_number, metadata=metadata)
+    reader = nareva.ModelReader(replica.url, state_file, task="query")
+    assert reader.load_result() == {"rows": [7]}
+    path = "tasks/query/models/1/weights"
+    replica.files[path] = replica.files[path].replace(b"[7]", b"[8]")
+    with pytest.raises(nareva.ReadError, match="does not have SHA-256"):
+        reader.load_result()
+
+
 @pytest.mark.parametrize("label", ["unreliable", "uncalibrated", "expected"])
 def test_warns_of_unreliable_risks(replica: FakeReplica, state_file: Path, label: str) -> None:
     replica.publish_versions(2, risk_calibration=label)

@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import http.client
 import ipaddress
+import json
 import os
 import re
 import ssl
@@ -23,7 +24,7 @@ from nareva._messages import InvalidAnswerError, parse_message
 from nareva._progress import show_progress
 from nareva._seen import ConflictError, SeenVersions
 from nareva._signatures import Roster, verify_certificate, verify_record, verify_roster
-from nareva._tensors import read_weights
+from nareva._tensors import read_metadata, read_weights
 from nareva.trainer import Weights
 
 _MAX_DOCUMENT_SIZE = 64 << 20
@@ -150,6 +151,19 @@ class ModelReader:
                 self._download_weights(version, file)
             weights, _ = read_weights(path)
         return weights
+
+    def load_result(self) -> dict[str, Any]:
+        """Return the result of this reader's task, which is a query or an evaluation."""
+        version = self.get_latest_version()
+        with tempfile.TemporaryDirectory(prefix="nareva-") as directory:
+            path = Path(directory, "result.safetensors")
+            with path.open("wb") as file:
+                self._read_from_any(lambda endpoint: self._fetch_weights(endpoint, version, file))
+            text = read_metadata(path).get("nareva.result")
+        if text is None:
+            raise VersionNotFoundError(f"task {self._task} has no result")
+        result: dict[str, Any] = json.loads(text)
+        return result
 
     def save_weights(self, version: Version, path: str | os.PathLike[str]) -> None:
         """Download the safetensors file of version. path changes only if its hash is right."""

@@ -1,5 +1,8 @@
 package org.nareva.cli.task;
 
+import org.nareva.client.status.Cause;
+import java.util.stream.Collectors;
+import java.util.TreeMap;
 import com.google.protobuf.ByteString;
 import java.io.Console;
 import java.io.IOException;
@@ -179,8 +182,22 @@ public record OneRoundTask(CommandSpec spec, ClientOptions client, OneRoundOptio
     return status.getNationalGroup().recentRounds().stream()
         .filter(round -> id.equals(round.task()))
         .max(Comparator.comparingLong(FederationStatus.Round::round))
-        .map(FederationStatus.Round::refusal)
-        .map(Object::toString);
+        .filter(round -> round.refusal() != null)
+        .map(round -> round.refusal() + describeDeclines(status, round.round()));
+  }
+
+  /** Counts the sites that declined {@code number}, by cause. */
+  private static String describeDeclines(FederationStatus status, long number) {
+    return status.groups().stream()
+        .skip(1)
+        .flatMap(region -> region.recentRounds().stream())
+        .filter(round -> round.round() == number)
+        .flatMap(round -> round.refusedChildren().values().stream())
+        .collect(Collectors.groupingBy(Cause::toString, TreeMap::new, Collectors.counting()))
+        .entrySet()
+        .stream()
+        .map(entry -> "; %d sites: %s".formatted(entry.getValue(), entry.getKey()))
+        .collect(Collectors.joining());
   }
 
   private void printProgress(String line) {

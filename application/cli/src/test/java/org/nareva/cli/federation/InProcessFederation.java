@@ -446,7 +446,10 @@ final class InProcessFederation implements AutoCloseable {
                     releases
                         .computeIfAbsent(masked.round(), _ -> new ConcurrentHashMap<>())
                         .computeIfAbsent(id, _ -> new int[length]);
-                System.arraycopy(masked.values(), 0, release, masked.start(), masked.count());
+                // A later task's release can be longer.
+                if (masked.start() + masked.count() <= length) {
+                  System.arraycopy(masked.values(), 0, release, masked.start(), masked.count());
+                }
               }
             });
     return () -> {

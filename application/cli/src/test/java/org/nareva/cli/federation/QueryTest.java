@@ -88,18 +88,26 @@ class QueryTest {
   void hospitalUnitBoundsEachSite(@TempDir Path directory) throws Exception {
     try (var federation = new TaskFederation(directory, "hospital", List.of(8), 1)) {
       joinTask(federation.path, "*", "--share=0.9");
+      // As after an import from a database, this site's snapshot is not of its configured export.
+      Path export =
+          Files.writeString(
+              directory.resolve("other.csv"), "ward,stay,readmitted\n" + "0,1,0\n0,1,1\n".repeat(5));
+      Path site = federation.nodes.directory.getNodeFile("region-0-site-0");
+      assertThat(runCommand("records", "import", site, export).status()).isZero();
+      federation.nodes.stopNode("region-0-site-0");
+      federation.nodes.startNode("region-0-site-0");
       assertThat(runQuery(federation, QUERY).err()).contains("max_records is required");
 
       CommandResult query =
           runQuery(
               federation,
-              "max_records = 1000\nwhere = { column = 'age', min = 60 }\nstatistics = { type = 'count' }",
+              "max_records = 1000\nwhere = { column = 'stay', min = 5 }\nstatistics = { type = 'count' }",
               "--yes",
               "--json",
               "--share=0.9");
 
       assertThat(query.status()).as(query.err()).isZero();
-      assertCloseTo(query.parseJson().at("/rows/0"), 8 * 1000, 500);
+      assertCloseTo(query.parseJson().at("/rows/0"), 7 * 1000, 500);
       federation.requireAudit("audit.json");
     }
   }
@@ -117,7 +125,7 @@ class QueryTest {
       Path file = Files.writeString(federation.path.resolveSibling("query.toml"), text);
       return runCommand(
           Stream.concat(
-                  Stream.of("query", federation.path, file, "--timeout=120", "--wait=300"),
+                  Stream.of("query", federation.path, file, "--timeout=120", "--wait=200"),
                   Stream.of(arguments))
               .toArray());
     } catch (IOException e) {

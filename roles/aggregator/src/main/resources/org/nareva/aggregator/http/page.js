@@ -72,7 +72,9 @@ const taskTable = new Table("tasks", 6, (task) => [
   task.label ? `${task.kind}: ${task.label}` : task.kind,
   `${(100 * task.share).toFixed(2)}%`,
   task.round_limit ? `${task.round_count} of ${task.round_limit}` : `${task.round_count}`,
-  createVersionLink(task, task.latest_version),
+  task.kind === "training"
+    ? createVersionLink(task, task.latest_version)
+    : task.latest_version > 0 && createElement("a", { href: createUrl(`v1/tasks/${task.id}/result`) }, "Result"),
   task.approved_version && createVersionLink(task, task.approved_version),
 ]);
 

@@ -121,9 +121,55 @@ class TaskStateTest {
         .isEqualTo(new Budget(8, 1e-6, 5, 0.1).getAllowance());
   }
 
+  @Test
+  void queryPrecedesTrainingUntilItsRoundIsRefused() {
+    addTask("study", Duration.ZERO);
+    addTask(federation.signQuery("query", /* ignoresPause= */ false));
+    assertThat(findDueTask()).contains("query");
+
+    Command.Builder open = createOpen("query");
+    open.getOpenBuilder().setRosterVersion(federation.roster.getVersion());
+    national.apply(open);
+    national.apply(Commands.createRefusal(1, Reason.BELOW_FLOOR, "").toBuilder());
+
+    assertThat(findDueTask()).contains(Task.FIRST_ID);
+  }
+
+  @Test
+  void onlyAQueryConfirmedDuringAPauseRunsInItUnlessThatIsAutomatic() {
+    addTask(federation.signQuery("earlier", /* ignoresPause= */ false));
+    national.apply(Commands.forRound(0).setControl(ControlRequest.newBuilder().setSetPaused(true)));
+    assertThat(findDueTask()).isEmpty();
+    national.assertRefused(createOpen("earlier"), Reason.ROUND_NOT_READY);
+
+    addTask(federation.signQuery("later", /* ignoresPause= */ true));
+    assertThat(findDueTask()).contains("later");
+    saveRound("later");
+    assertThat(findDueTask()).isEmpty();
+
+    addTask(federation.signQuery("last", /* ignoresPause= */ true));
+    national.state = national.state.toBuilder().setPauseCause("integrity failures").build();
+    assertThat(findDueTask()).isEmpty();
+    national.assertRefused(createOpen("last"), Reason.ROUND_NOT_READY);
+  }
+
+  private Optional<String> findDueTask() {
+    return OpeningPolicy.findDueTask(
+        national.state,
+        federation.roster,
+        0,
+        openings,
+        new PolicyClock(Duration.ofDays(1).toNanos()));
+  }
+
   private void addTask(String id, Duration period) {
+    addTask(federation.signTask(id, period));
+  }
+
+  private void addTask(Task task) {
+    String id = task.getId();
     Version.Builder version = Version.newBuilder().setRequestId(ByteString.copyFromUtf8(id));
-    version.getTaskBuilder().setId(id).setDefinition(federation.signTask(id, period).signed());
+    version.getTaskBuilder().setId(id).setDefinition(task.signed());
     national.apply(Commands.forRound(0).setPublishModel(appendVersion(version)));
     national.serveVersions();
   }

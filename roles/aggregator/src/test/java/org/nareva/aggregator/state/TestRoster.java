@@ -58,6 +58,21 @@ final class TestRoster {
         1);
   }
 
+  Task signQuery(String id, boolean ignoresPause) {
+    String parameters =
+        """
+        {"max_records": 9, "statistics": {"type": "mean", "column": "age", "min": 0, "max": 99}}
+        """;
+    return Task.sign(
+        directory.loadOperator(),
+        id,
+        TaskKind.STATISTICS,
+        roster.getSettings().forOneRound(0.1),
+        JsonMapper.shared().readTree(parameters),
+        1,
+        ignoresPause);
+  }
+
   /** Signs one successor for each of {@code roundCounts}, and returns the last. */
   Roster signPlans(int... roundCounts) throws IOException {
     Path file = directory.getRosterFile();
