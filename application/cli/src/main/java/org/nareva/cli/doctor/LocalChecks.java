@@ -1,5 +1,6 @@
 package org.nareva.cli.doctor;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileStore;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -65,8 +67,8 @@ public final class LocalChecks {
   }
 
   private static Diagnosis checkKeys(NodeConfig config) {
-    try (Stream<Path> files = Files.walk(config.getFile().resolveSibling(""), 2)) {
-      for (Path file : files.filter(each -> each.toString().endsWith(".key")).toList()) {
+    try {
+      for (Path file : listKeyFiles(config.getFile().resolveSibling(""))) {
         if (Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
           return Diagnosis.fail(
               "keys", "every user can read a private key; run: chmod 600 " + file);
@@ -77,6 +79,19 @@ public final class LocalChecks {
           "keys", "cannot read the permissions (" + e + "); run as the node's user");
     }
     return Diagnosis.pass("keys", "match the roster, and are private");
+  }
+
+  /** Follows symbolic links, and omits directories that only another user can list. */
+  private static List<Path> listKeyFiles(Path nodeDirectory) throws IOException {
+    try (Stream<Path> entries = Files.list(nodeDirectory)) {
+      return entries
+          .map(Path::toFile)
+          .flatMap(
+              entry -> Stream.of(Objects.requireNonNullElse(entry.listFiles(), new File[] {entry})))
+          .filter(file -> file.getName().endsWith(".key"))
+          .map(File::toPath)
+          .toList();
+    }
   }
 
   private static Diagnosis checkExpiry(String subject, CertificateExpiry expiry, Instant now) {
