@@ -101,13 +101,13 @@ class QueryTest {
       CommandResult query =
           runQuery(
               federation,
-              "max_records = 1000\nwhere = { column = 'stay', min = 5 }\nstatistics = { type = 'count' }",
+              "max_records = 500\nwhere = { column = 'stay', min = 5 }\nstatistics = { type = 'count' }",
               "--yes",
               "--json",
               "--share=0.9");
 
       assertThat(query.status()).as(query.err()).isZero();
-      assertCloseTo(query.parseJson().at("/rows/0"), 7 * 1000, 500);
+      assertCloseTo(query.parseJson().at("/rows/0"), 7 * 500, 250);
       federation.requireAudit("audit.json");
     }
   }
