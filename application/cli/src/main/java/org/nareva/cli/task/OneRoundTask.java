@@ -1,8 +1,5 @@
 package org.nareva.cli.task;
 
-import org.nareva.client.status.Cause;
-import java.util.stream.Collectors;
-import java.util.TreeMap;
 import com.google.protobuf.ByteString;
 import java.io.Console;
 import java.io.IOException;
@@ -13,10 +10,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nareva.cli.common.ClientOptions;
 import org.nareva.cli.common.Output;
 import org.nareva.cli.common.TaskOptions;
+import org.nareva.client.status.Cause;
 import org.nareva.client.status.FederationStatus;
 import org.nareva.client.status.TaskSummary;
 import org.nareva.config.InitialModel;

@@ -91,7 +91,8 @@ class QueryTest {
       // As after an import from a database, this site's snapshot is not of its configured export.
       Path export =
           Files.writeString(
-              directory.resolve("other.csv"), "ward,stay,readmitted\n" + "0,1,0\n0,1,1\n".repeat(5));
+              directory.resolve("other.csv"),
+              "ward,stay,readmitted\n" + "0,1,0\n0,1,1\n".repeat(5));
       Path site = federation.nodes.directory.getNodeFile("region-0-site-0");
       assertThat(runCommand("records", "import", site, export).status()).isZero();
       federation.nodes.stopNode("region-0-site-0");

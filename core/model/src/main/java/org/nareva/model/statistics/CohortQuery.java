@@ -94,7 +94,8 @@ public final class CohortQuery implements Analysis {
             .formatted(MAX_ROW_COUNT, DIMENSION));
     columns = createReader().columns().listNames();
     // A site finds the header and the separator by the columns.
-    require(isByPatient || !columns.isEmpty(), "under the hospital unit, a query must name a column");
+    require(
+        isByPatient || !columns.isEmpty(), "under the hospital unit, a query must name a column");
   }
 
   /**

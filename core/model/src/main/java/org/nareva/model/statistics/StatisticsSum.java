@@ -9,8 +9,8 @@ import org.nareva.records.EncodedRecord;
 import org.nareva.records.Snapshot;
 
 /**
- * A site's sum for a {@link CohortQuery}. The records of one privacy unit, a patient or the
- * whole site, are averaged down to {@code max_records}. Their norm is then at most 1, which {@link
+ * A site's sum for a {@link CohortQuery}. The records of one privacy unit, a patient or the whole
+ * site, are averaged down to {@code max_records}. Their norm is then at most 1, which {@link
  * PatientSum} enforces regardless.
  */
 public final class StatisticsSum {
