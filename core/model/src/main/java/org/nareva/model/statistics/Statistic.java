@@ -4,7 +4,6 @@ import static org.nareva.model.statistics.Checks.formatNumber;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -20,11 +19,11 @@ import org.nareva.records.QueryColumns;
 /** One statistic of one group. A row adds a total of at most 1 to its counters. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
-  @Type(value = Statistic.Count.class, name = "count"),
-  @Type(value = Statistic.Mean.class, name = "mean"),
-  @Type(value = Statistic.Proportion.class, name = "proportion"),
-  @Type(value = Statistic.Histogram.class, name = "histogram"),
-  @Type(value = Quantiles.class, name = "quantiles")
+  @JsonSubTypes.Type(value = Statistic.Count.class, name = "count"),
+  @JsonSubTypes.Type(value = Statistic.Mean.class, name = "mean"),
+  @JsonSubTypes.Type(value = Statistic.Proportion.class, name = "proportion"),
+  @JsonSubTypes.Type(value = Statistic.Histogram.class, name = "histogram"),
+  @JsonSubTypes.Type(value = Quantiles.class, name = "quantiles")
 })
 interface Statistic {
   interface Counters {
