@@ -37,7 +37,7 @@ public final class TransferHandlers {
     this.replica = replica;
     this.authorizer = authorizer;
     this.children = children;
-    validator = new UploadValidator(replica, role, children);
+    validator = new UploadValidator(replica, role, children, new SummaryQueue(replica));
     uploads = new Uploads(replica, validator, children::recordUpload);
     this.downloads = downloads;
   }
@@ -45,7 +45,10 @@ public final class TransferHandlers {
   public void bindMethods(MethodBinder binder, UploadChunkMarshaller marshaller) {
     binder.bindUnary(
         AggregatorGrpc.getReserveMethod(),
-        offer -> validator.reserveOffer(authorizer.requireChildAtLeader(), offer));
+        offer -> {
+          String childId = authorizer.requireChildAtLeader();
+          return uploads.admitUpload(childId, validator.reserveOffer(childId, offer));
+        });
     binder.bindMethod(
         marshaller.attachTo(AggregatorGrpc.getUploadMethod()),
         ServerCalls.asyncClientStreamingCall(
@@ -58,6 +61,11 @@ public final class TransferHandlers {
         ServerCalls.asyncClientStreamingCall(
             response -> trials.openStream(authorizer.requireHostAtLeader(), response)));
     if (replica.tier == Tier.NATIONAL) {
+      binder.bindUnary(
+          AggregatorGrpc.getPlanSummaryMethod(),
+          request ->
+              validator.planSummary(
+                  authorizer.requireChildAtLeader(), Callers.getCaller().id(), request));
       binder.bindMethod(
           marshaller.attachTo(AggregatorGrpc.getUploadCopyMethod()),
           ServerCalls.asyncClientStreamingCall(this::receiveCopy));
@@ -72,9 +80,11 @@ public final class TransferHandlers {
   }
 
   private void download(DownloadRequest request, StreamObserver<DownloadChunk> response) {
-    // A restored national group fetches the files that a region has copied.
+    // A restored national group fetches a region's copies, and another region its held summary.
     Member caller = Callers.getCaller();
-    if (caller.role() == Role.NATIONAL && replica.tier == Tier.REGIONAL) {
+    boolean isHeldSummary =
+        caller.role() == Role.REGION && replica.heldSummaries.containsKey(request.getBlob());
+    if (isHeldSummary || (caller.role() == Role.NATIONAL && replica.tier == Tier.REGIONAL)) {
       request = request.toBuilder().setForRound(true).build();
     } else {
       authorizer.requireReader();

@@ -24,9 +24,11 @@ import org.nareva.client.Blobs;
 import org.nareva.documents.PayloadKind;
 import org.nareva.documents.RoundSpec;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Combination;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
+import org.nareva.protocol.v1.Reservation;
 import org.nareva.protocol.v1.UploadChunk;
 import org.nareva.replication.CorruptPayloadException;
 import org.nareva.replication.NotLeaderException;
@@ -42,6 +44,8 @@ import org.nareva.transport.ServerLimits;
  */
 final class Uploads {
   private static final int MAX_STREAMS = 160;
+  private static final Duration SLOT_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration SLOT_LEASE_DURATION = Duration.ofSeconds(3);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(1);
 
@@ -52,9 +56,14 @@ final class Uploads {
   private static final int SUMMARY_READ_AHEAD_COUNT = 3;
 
   private record OpenUpload(
-      Round round, Child child, PayloadWriter writer, UploadFingerprint fingerprint) {
+      Round round,
+      Child child,
+      @Nullable Combination combination,
+      PayloadWriter writer,
+      UploadFingerprint fingerprint) {
     long getSize() {
-      return child.getOffer().getPayload().getSize();
+      return (combination == null ? child.getOffer().getPayload() : combination.getPayload())
+          .getSize();
     }
   }
 
@@ -66,6 +75,7 @@ final class Uploads {
   private final LocalReplica replica;
   private final UploadValidator validator;
   private final Consumer<String> activityListener;
+  private final UploadSlots slots;
   private final Map<String, UploadStream> streams = new HashMap<>();
   private boolean isMonitoring;
 
@@ -77,6 +87,17 @@ final class Uploads {
     this.replica = replica;
     this.validator = validator;
     this.activityListener = activityListener;
+    // The national tier's window shrinks with the number of regions, so that all fit at once.
+    int slotCount = replica.tier == Tier.REGIONAL ? MAX_STREAMS : Integer.MAX_VALUE;
+    slots = new UploadSlots(slotCount, SLOT_LEASE_DURATION);
+  }
+
+  /** Returns {@code reservation} once the child may open its stream. */
+  Reservation admitUpload(String childId, Reservation reservation) throws InterruptedException {
+    if (!reservation.hasReceipt() && !slots.awaitLease(childId, SLOT_TIMEOUT)) {
+      throw createBusyRefusal();
+    }
+    return reservation;
   }
 
   /** A copy is only stored, so that the leader need not push it. Its receipt is empty. */
@@ -98,8 +119,9 @@ final class Uploads {
   }
 
   private synchronized @Nullable UploadStream addStream(UploadStream stream) {
-    if (streams.containsKey(stream.childId) ? stream.isCopy : isFull()) {
-      throw new RefusedException(Reason.BUSY, streams.size() + " uploads are in progress");
+    if ((stream.isCopy && streams.containsKey(stream.childId))
+        || !slots.tryClaim(stream.childId, stream)) {
+      throw createBusyRefusal();
     }
     if (!isMonitoring) {
       isMonitoring = true;
@@ -108,13 +130,13 @@ final class Uploads {
     return streams.put(stream.childId, stream);
   }
 
-  /** The national tier's window shrinks with the number of regions, so that all fit at once. */
-  private boolean isFull() {
-    return replica.tier == Tier.REGIONAL && streams.size() >= MAX_STREAMS;
+  private synchronized RefusedException createBusyRefusal() {
+    return new RefusedException(Reason.BUSY, streams.size() + " uploads are in progress");
   }
 
   private synchronized void removeStream(UploadStream stream) {
     streams.remove(stream.childId, stream);
+    slots.releaseSlot(stream.childId, stream);
   }
 
   private synchronized List<UploadStream> listStreamsOrStopMonitor() {
@@ -188,7 +210,12 @@ final class Uploads {
           sendReceipt(validator.confirmReceipt(receipt.get()));
           return;
         }
-        upload = openUpload(chunk.getRound());
+        // The chunk's byte strings share a pooled array.
+        Combination combination =
+            chunk.hasCombination() && replica.tier == Tier.NATIONAL
+                ? Combination.parseFrom(chunk.getCombination().toByteArray())
+                : null;
+        upload = openUpload(chunk.getRound(), combination);
         nextOffset = chunk.getOffset();
         if (ended.get()) {
           releaseResources();
@@ -217,9 +244,12 @@ final class Uploads {
       Thread.startVirtualThread(() -> runStep(wait));
     }
 
-    private OpenUpload openUpload(long number) throws IOException, InterruptedException {
+    private OpenUpload openUpload(long number, @Nullable Combination combination)
+        throws IOException, InterruptedException {
       if (isCopy) {
-        replica.applied.stateChanged.waitUntil(() -> hasOffer(number), COPY_RESERVATION_TIMEOUT);
+        List<String> ids = combination == null ? List.of(childId) : combination.getRegionIdsList();
+        replica.applied.stateChanged.waitUntil(
+            () -> hasOffers(number, ids), COPY_RESERVATION_TIMEOUT);
       }
       Round round = replica.getRound();
       Rounds.requireCollecting(round, number);
@@ -230,18 +260,28 @@ final class Uploads {
       if (!child.hasOffer()) {
         throw new RefusedException(Reason.NOT_RESERVED, childId + " has no reservation");
       }
-      BlobId id = Blobs.toId(child.getOffer().getPayload());
       RoundSpec spec = replica.getSpec(round.getSpec());
+      if (combination != null) {
+        validator.verifyCombination(round, childId, combination);
+      }
+      BlobId id =
+          Blobs.toId(
+              combination == null ? child.getOffer().getPayload() : combination.getPayload());
       PayloadKind kind = PayloadKind.fromSiteCount(child.getOffer().getHeadersCount());
       PayloadWriter writer =
           replica.getPayloads().openUpload(id, /* isDirect= */ replica.tier == Tier.NATIONAL);
       return new OpenUpload(
-          round, child, writer, new UploadFingerprint(writer, spec, kind, replica.work));
+          round,
+          child,
+          combination,
+          writer,
+          new UploadFingerprint(writer, spec, kind, replica.work));
     }
 
-    private boolean hasOffer(long number) {
+    private boolean hasOffers(long number, List<String> childIds) {
       Round round = replica.getRound();
-      return round.getNumber() == number && Rounds.getChild(round, childId).hasOffer();
+      return round.getNumber() == number
+          && childIds.stream().allMatch(id -> Rounds.getChild(round, id).hasOffer());
     }
 
     /** Skips the bytes that this replica already has. Returns false if the followers lag. */
@@ -280,6 +320,14 @@ final class Uploads {
         if (isCopy) {
           open.writer().finish();
           sendReceipt(Receipt.getDefaultInstance());
+        } else if (open.combination() != null) {
+          sendReceipt(
+              validator.acceptCombination(
+                  open.round(),
+                  open.child(),
+                  open.combination(),
+                  open.writer(),
+                  open.fingerprint()));
         } else {
           sendReceipt(
               validator.acceptPayload(
@@ -287,7 +335,10 @@ final class Uploads {
         }
       } catch (CorruptPayloadException e) {
         // The first mismatch may be this group's own stored prefix, so the child starts again.
-        boolean isRepeated = !isCopy && Objects.equals(mismatchRounds.put(childId, number), number);
+        boolean isRepeated =
+            !isCopy
+                && open.combination() == null
+                && Objects.equals(mismatchRounds.put(childId, number), number);
         String detail = "the uploaded bytes do not match the payload's hash";
         throw isRepeated
             ? validator.rejectChild(
