@@ -124,19 +124,7 @@ public final class HeldOutTable {
     }
     Map<String, ColumnType> columns = new LinkedHashMap<>(snapshot.manifest().columns());
     columns.remove(names.get(labelIndex));
-    var _ =
-        Snapshot.write(
-            directory,
-            new Snapshot.Manifest(
-                Snapshot.FORMAT,
-                snapshot.manifest().source(),
-                snapshot.manifest().dialect(),
-                Snapshot.TABLE_NAME,
-                columns,
-                summary.getRecordCount(),
-                /* skippedRowCount= */ 0,
-                List.of(),
-                /* problem= */ null));
+    var _ = Snapshot.write(directory, snapshot.manifest().describeSubset(columns, summary.getRecordCount()));
   }
 
   private static void writeFields(Writer writer, List<String> fields, int omittedIndex) {

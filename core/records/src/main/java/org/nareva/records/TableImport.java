@@ -32,7 +32,7 @@ public final class TableImport {
     /**
      * All. Only the id and the declared columns are checked.
      *
-     * @param evaluation unless null, its held-out patients are omitted
+     * @param evaluation unless null, {@link Snapshot#selectTrainerView} omits its held-out patients
      */
     record OwnTrainer(String patientId, @Nullable EvaluationSettings evaluation)
         implements Target {}
@@ -43,6 +43,9 @@ public final class TableImport {
      * @param ownPatientId the id of an own model's records, or null if all models are built in
      */
     record Evaluation(RecordSchema schema, @Nullable String ownPatientId) implements Target {}
+
+    /** Those of a query. {@code patientId} is null under the hospital unit. */
+    record Query(QueryColumns columns, @Nullable String patientId) implements Target {}
   }
 
   public record Result(Snapshot snapshot, List<ColumnProfile> profiles) {}
@@ -53,6 +56,7 @@ public final class TableImport {
   private final LongConsumer progress;
   private final Writer tableWriter;
   private final Writer skippedWriter;
+  private final Writer trainingWriter;
   private final StringBuilder rowText = new StringBuilder();
   private final CsvSummary summary = new CsvSummary();
   private final Map<String, ColumnType> typesByName = new LinkedHashMap<>();
@@ -62,19 +66,24 @@ public final class TableImport {
   /** The valid rows of any other patient are counted, but not written. */
   private Predicate<String> patientFilter = _ -> true;
 
+  private Predicate<String> trainingFilter = _ -> false;
+  private long trainingRowCount;
+
   private TableImport(
       RecordsInput input,
       Declaration declaration,
       ReadMode mode,
       LongConsumer progress,
       Writer tableWriter,
-      Writer skippedWriter) {
+      Writer skippedWriter,
+      Writer trainingWriter) {
     this.input = input;
     this.declaration = declaration;
     this.mode = mode;
     this.progress = progress;
     this.tableWriter = tableWriter;
     this.skippedWriter = skippedWriter;
+    this.trainingWriter = trainingWriter;
   }
 
   /**
@@ -98,9 +107,15 @@ public final class TableImport {
     }
     Result result;
     try (Writer tableWriter = openWriter(directory.resolve(Snapshot.TABLE_NAME));
-        Writer skippedWriter = openWriter(directory.resolve(Snapshot.SKIPPED_ROWS_NAME))) {
+        Writer skippedWriter = openWriter(directory.resolve(Snapshot.SKIPPED_ROWS_NAME));
+        Writer trainingWriter =
+            holdsOutPatients(target)
+                ? openWriter(
+                    Files.createDirectory(directory.resolve(Snapshot.TRAINING_NAME))
+                        .resolve(Snapshot.TABLE_NAME))
+                : Writer.nullWriter()) {
       result =
-          new TableImport(input, declaration, mode, progress, tableWriter, skippedWriter)
+          new TableImport(input, declaration, mode, progress, tableWriter, skippedWriter, trainingWriter)
               .writeSnapshot(target, directory);
     } catch (UncheckedIOException e) {
       throw e.getCause();
@@ -109,6 +124,10 @@ public final class TableImport {
       HeldOutTable.writeUnlabelled(result.snapshot(), evaluation.schema());
     }
     return result;
+  }
+
+  private static boolean holdsOutPatients(Target target) {
+    return target instanceof Target.OwnTrainer own && own.evaluation() != null;
   }
 
   /** Unlike {@code Files.newBufferedWriter}, replaces an unpaired surrogate. */
@@ -123,7 +142,7 @@ public final class TableImport {
           case Target.BuiltIn(RecordSchema schema, boolean isByPatient) ->
               copyModelColumns(schema, isByPatient);
           case Target.OwnTrainer(String patientId, EvaluationSettings evaluation) -> {
-            patientFilter = id -> evaluation == null || !evaluation.isHeldOut(id);
+            trainingFilter = id -> evaluation != null && !evaluation.isHeldOut(id);
             yield copyAllColumns(patientId, List.of());
           }
           case Target.Evaluation(RecordSchema schema, String ownPatientId) -> {
@@ -132,9 +151,15 @@ public final class TableImport {
                 ? copyModelColumns(schema, /* isByPatient= */ true)
                 : copyAllColumns(ownPatientId, schema.numeric());
           }
+          case Target.Query query -> copyQueryColumns(query);
         };
     String problem = summary.findProblem().orElse(null);
-    boolean isByPatient = !(target instanceof Target.BuiltIn builtIn) || builtIn.isByPatient();
+    boolean isByPatient =
+        switch (target) {
+          case Target.BuiltIn builtIn -> builtIn.isByPatient();
+          case Target.Query query -> query.patientId() != null;
+          default -> true;
+        };
     if (problem != null && (mode == ReadMode.ATTENDED || !isByPatient)) {
       throw new InvalidRecordsException(input.getName(), problem);
     }
@@ -149,6 +174,12 @@ public final class TableImport {
             summary.getInvalidRowCount(),
             summary.listWarnings(),
             summary.findAlert().orElse(null));
+    if (holdsOutPatients(target)) {
+      var _ =
+          Snapshot.write(
+              directory.resolve(Snapshot.TRAINING_NAME),
+              manifest.describeSubset(typesByName, trainingRowCount));
+    }
     return new Result(Snapshot.write(directory, manifest), profiles);
   }
 
@@ -209,6 +240,12 @@ public final class TableImport {
         int field = table.getFieldIndex(index);
         columns.set(field, new Column(columns.get(field).name(), checked.get(index).type()));
       }
+      // The input may be another snapshot, whose first column is written again.
+      boolean omitsFirst =
+          columns.getFirst().name().equals(Snapshot.PATIENT_COLUMN) && table.getFieldIndex(0) > 0;
+      if (omitsFirst) {
+        columns.removeFirst();
+      }
       columns.forEach(column -> profiles.add(new ColumnProfile(column)));
       writeHeader(columns);
       var record = new EncodedRecord(1);
@@ -219,7 +256,10 @@ public final class TableImport {
             for (int index = 0; index < cells.length; index++) {
               values.set(table.getFieldIndex(index), cells[index]);
             }
-            if (writeRow(line, values, columns, table.getFieldIndex(0))) {
+            if (omitsFirst) {
+              values.removeFirst();
+            }
+            if (writeRow(line, values, columns, table.getFieldIndex(0) - (omitsFirst ? 1 : 0))) {
               summary.addRecord(record);
               for (int index = 0; index < values.size(); index++) {
                 profiles.get(index).addCell(values.get(index));
@@ -232,10 +272,39 @@ public final class TableImport {
     }
   }
 
+  /** Returns the dialect. */
+  private String copyQueryColumns(Target.Query query) throws IOException {
+    List<Column> columns = query.columns().listColumns();
+    String patientId = query.patientId();
+    if (patientId != null) {
+      if (RecordSchema.findUnlistedColumn(List.of(patientId), query.columns().listNames())
+          .isEmpty()) {
+        throw new InvalidRecordsException(input.getName(), "a query cannot read the patient id");
+      }
+      columns.add(new Column(patientId, ColumnType.PATIENT_ID));
+    }
+    try (var table = RecordTable.open(input, declaration, null, columns, mode)) {
+      writeHeader(columns);
+      var record = new EncodedRecord(1);
+      table.visitRows(
+          (line, cells, _) -> {
+            record.reset(line);
+            if (writeRow(
+                line, List.of(cells), columns, patientId == null ? -1 : cells.length - 1)) {
+              summary.addRecord(record);
+            }
+          },
+          this::skipRow,
+          summary);
+      return table.describeDialect();
+    }
+  }
+
   private void writeHeader(List<Column> columns) throws IOException {
     columns.forEach(column -> typesByName.put(column.name(), column.type()));
     formatRow(rowText, Snapshot.PATIENT_COLUMN, columns.stream().map(Column::name).toList());
     tableWriter.append(rowText);
+    trainingWriter.append(rowText);
   }
 
   /** Returns false if the row is skipped. With an {@code idIndex} of -1, rows have no patient. */
@@ -244,7 +313,9 @@ public final class TableImport {
     @Nullable String idColumn = idIndex < 0 ? null : columns.get(idIndex).name();
     String patient;
     try {
-      patient = idIndex < 0 ? "" : PatientIds.normalizeId(cells.get(idIndex));
+      // A reader ignores an empty row.
+      String noPatient = cells.stream().allMatch(String::isBlank) ? "0" : "";
+      patient = idIndex < 0 ? noPatient : PatientIds.normalizeId(cells.get(idIndex));
     } catch (InvalidCellException e) {
       skipRow(new SkippedRow(line, Kind.INVALID, idColumn, String.valueOf(e.getMessage())));
       return false;
@@ -259,6 +330,10 @@ public final class TableImport {
     }
     if (patientFilter.test(patient)) {
       tableWriter.append(rowText);
+    }
+    if (trainingFilter.test(patient)) {
+      trainingWriter.append(rowText);
+      trainingRowCount++;
     }
     countRow();
     return true;

@@ -26,8 +26,12 @@ class HeldOutTableTest {
             .mapToObj(id -> "00%d,%d,F\n".formatted(id, id % 2))
             .collect(Collectors.joining("", "id,died,sex\n", ""));
 
-    List<String> trained = readIds(importText(text, new Target.OwnTrainer("id", settings)));
-    List<String> evaluated = readIds(importTable(text, settings).readUnlabelled());
+    Snapshot complete = importText(text, new Target.OwnTrainer("id", settings));
+    List<String> trained = readIds(complete.selectTrainerView());
+    // A site that imports from a database evaluates on its first task's snapshot.
+    RecordSchema schema = createSchema(settings);
+    Snapshot heldOut = importFile(complete.directory(), new Target.Evaluation(schema, "id"));
+    List<String> evaluated = readIds(new HeldOutTable(heldOut, schema).readUnlabelled());
 
     assertThat(evaluated).hasSizeBetween(40, 80).allMatch(settings::isHeldOut);
     assertThat(trained).hasSize(200 - evaluated.size()).noneMatch(settings::isHeldOut);
@@ -61,8 +65,12 @@ class HeldOutTableTest {
   }
 
   private HeldOutTable importTable(String text, EvaluationSettings settings) throws IOException {
-    RecordSchema schema =
-        RecordSchema.fromJson(
+    RecordSchema schema = createSchema(settings);
+    return new HeldOutTable(importText(text, new Target.Evaluation(schema, "id")), schema);
+  }
+
+  private static RecordSchema createSchema(EvaluationSettings settings) {
+    return RecordSchema.fromJson(
             "died",
             null,
             null,
@@ -73,12 +81,15 @@ class HeldOutTableTest {
             RecordSchema.LATEST_ENCODING,
             "id",
             settings);
-    return new HeldOutTable(importText(text, new Target.Evaluation(schema, "id")), schema);
   }
 
   private Snapshot importText(String text, Target target) throws IOException {
+    return importFile(Files.writeString(directory.resolve("export.csv"), text), target);
+  }
+
+  private Snapshot importFile(Path file, Target target) throws IOException {
     return TableImport.importTable(
-            new RecordsInput.File(Files.writeString(directory.resolve("export.csv"), text)),
+            new RecordsInput.File(file),
             Declaration.NONE,
             target,
             ReadMode.UNATTENDED,

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.nareva.model.heldout.ModelEvaluation;
 import org.nareva.protocol.v1.Signed;
 
 /**
@@ -115,12 +114,11 @@ public final class NodeConfig {
   /** The site's own trainer reads every column, so it serves no rule that lists columns. */
   private static @Nullable TrainerConfig selectTrainer(
       NodeConfig base, Signed taskDefinition, TaskRule rule) {
-    ModelEvaluation evaluation =
-        base.getRoster().selectTask(taskDefinition).findEvaluation().orElse(null);
-    if (evaluation == null) {
+    Roster task = base.getRoster().selectTask(taskDefinition);
+    if (!task.getTaskKind().isOneRound()) {
       return rule.trainer();
     }
-    if (!evaluation.getRequest().hasOwnModel()) {
+    if (task.findEvaluation().filter(found -> found.getRequest().hasOwnModel()).isEmpty()) {
       return null;
     }
     return rule.trainer() == null && rule.columns() == null ? base.trainer : rule.trainer();

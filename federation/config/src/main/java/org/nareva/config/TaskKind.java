@@ -5,6 +5,7 @@ import java.util.Locale;
 import org.nareva.model.analysis.Analysis;
 import org.nareva.model.heldout.EvaluationRequest;
 import org.nareva.model.heldout.ModelEvaluation;
+import org.nareva.model.statistics.CohortQuery;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -30,7 +31,7 @@ public enum TaskKind {
   public Analysis parseAnalysis(Settings settings, JsonNode parameters) {
     return switch (this) {
       case TRAINING -> throw new ConfigException("a training task has no analysis");
-      case STATISTICS -> throw new ConfigException("this release has no statistics");
+      case STATISTICS -> CohortQuery.parse(parameters, settings.unit() == PrivacyUnit.PATIENT);
       case EVALUATION -> {
         ConfigException.require(
             settings.unit() == PrivacyUnit.PATIENT && settings.optimizer() == Optimizer.AVERAGING,

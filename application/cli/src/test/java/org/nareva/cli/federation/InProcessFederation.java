@@ -446,7 +446,7 @@ final class InProcessFederation implements AutoCloseable {
                     releases
                         .computeIfAbsent(masked.round(), _ -> new ConcurrentHashMap<>())
                         .computeIfAbsent(id, _ -> new int[length]);
-                // Another task's release can be longer than the first task's.
+                // A later task's release can be longer.
                 if (masked.start() + masked.count() <= length) {
                   System.arraycopy(masked.values(), 0, release, masked.start(), masked.count());
                 }

@@ -84,6 +84,7 @@ public final class CommandTrainer implements StreamingTrainer {
   private final TrainerSandbox sandbox;
   private final Path directory;
   private final Optional<Snapshot> snapshot;
+  private final Optional<Snapshot> visibleSnapshot;
   private volatile boolean needsProbe;
 
   public CommandTrainer(NodeConfig node, TrainerConfig config) throws IOException {
@@ -106,7 +107,8 @@ public final class CommandTrainer implements StreamingTrainer {
     DurableFiles.createDirectories(directory); // This can create the ledger's directory too.
     TrainerSandbox.requireSeparateRecords(node, config);
     snapshot = records.openSnapshot();
-    sandbox = new TrainerSandbox(node, config, snapshot.map(Snapshot::directory));
+    visibleSnapshot = snapshot.isEmpty() ? snapshot : Optional.of(snapshot.get().selectTrainerView());
+    sandbox = new TrainerSandbox(node, config, visibleSnapshot.map(Snapshot::directory));
   }
 
   /** Returns a command that can read only {@code records}, for {@link #scoreRows}. */
@@ -280,7 +282,7 @@ public final class CommandTrainer implements StreamingTrainer {
     environment.put("NAREVA_SITE", node.getSelf().id());
     if (node.getRecords() instanceof RecordsConfig.Csv(Path path)) {
       environment.put(
-          "NAREVA_RECORDS", snapshot.map(Snapshot::getRecordsPath).orElse(path).toString());
+          "NAREVA_RECORDS", visibleSnapshot.map(Snapshot::getRecordsPath).orElse(path).toString());
     }
     return environment;
   }
