@@ -21,6 +21,7 @@ import org.nareva.cli.node.KeyHolderCommand;
 import org.nareva.cli.node.SiteCommand;
 import org.nareva.cli.node.UpCommand;
 import org.nareva.cli.operator.ControlCommand;
+import org.nareva.cli.operator.ReaderCommand;
 import org.nareva.cli.operator.ReseedCommand;
 import org.nareva.cli.operator.StatusCommand;
 import org.nareva.cli.records.RecordsCommand;
@@ -51,6 +52,7 @@ import picocli.CommandLine.ParameterException;
       SimulateCommand.class,
       EnrolCommand.class,
       RosterCommand.class,
+      ReaderCommand.class,
       DoctorCommand.class,
       UpCommand.class,
       SiteCommand.class,

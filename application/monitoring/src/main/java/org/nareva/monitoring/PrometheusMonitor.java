@@ -87,6 +87,7 @@ public final class PrometheusMonitor implements Monitor, AutoCloseable {
     NodeMeters meters = addNode(config, node::checkReadiness);
     meters.addGauge("upstream.reachable", () -> node.reachesUpstream() ? 1 : 0);
     AggregatorMetrics.addGauges(meters, node::getStatus);
+    node.serveMetrics(this::scrapeMetrics);
     addProcessMetrics();
   }
 
@@ -136,13 +137,15 @@ public final class PrometheusMonitor implements Monitor, AutoCloseable {
     new FileDescriptorMetrics().bindTo(registry);
   }
 
+  private String scrapeMetrics() {
+    nodes.values().forEach(MonitoredNode::updateCertificateGauges);
+    return registry.scrape();
+  }
+
   private void handleRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
       switch (exchange.getRequestURI().getPath()) {
-        case "/metrics" -> {
-          nodes.values().forEach(MonitoredNode::updateCertificateGauges);
-          sendText(exchange, 200, registry.scrape());
-        }
+        case "/metrics" -> sendText(exchange, 200, scrapeMetrics());
         case "/healthz" -> sendText(exchange, 200, "ok\n");
         case "/readyz" -> sendReadiness(exchange);
         default -> sendText(exchange, 404, "expected /metrics, /healthz or /readyz\n");

@@ -2,7 +2,6 @@ package org.nareva.config;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import org.bouncycastle.util.io.pem.PemObject;
@@ -21,12 +20,29 @@ public record EnrolmentRequest(Member member, ByteString rootPublicKey, String f
   private static final String PEM_TYPE = "NAREVA ENROLMENT REQUEST";
 
   public static EnrolmentRequest read(Path file) {
+    return readFile(file, content -> verify(Signed.parseFrom(content)));
+  }
+
+  /** Returns the verified content of {@code file}, as its node signed it. */
+  static Signed readSigned(Path file) {
+    return readFile(
+        file,
+        content -> {
+          Signed signed = Signed.parseFrom(content);
+          var _ = verify(signed);
+          return signed;
+        });
+  }
+
+  private static <T> T readFile(Path file, PemFiles.Decoder<T> decoder) {
+    ConfigException.require(
+        !EnrolmentBatch.isBatchFile(file),
+        "%s is a batch, which only 'roster sign --add' and 'roster inspect' take",
+        file);
     try {
-      return PemFiles.read(file, EnrolmentRequest::verify);
+      return PemFiles.read(file, decoder);
     } catch (ConfigException e) {
-      throw Files.isReadable(file)
-          ? new ConfigException(file + " is not an intact signing request; ask for a new copy", e)
-          : e;
+      throw new ConfigException(file + " is not an intact signing request; ask for a new copy", e);
     }
   }
 
@@ -44,9 +60,7 @@ public record EnrolmentRequest(Member member, ByteString rootPublicKey, String f
     PemFiles.write(file, new PemObject(PEM_TYPE, identity.sign(DOMAIN, document).toByteArray()));
   }
 
-  private static EnrolmentRequest verify(byte[] content)
-      throws IOException, GeneralSecurityException {
-    Signed signed = Signed.parseFrom(content);
+  static EnrolmentRequest verify(Signed signed) throws IOException, GeneralSecurityException {
     EnrolmentDocument document = EnrolmentDocument.parseFrom(signed.getBody());
     Member member = Member.fromMessage(document.getMember());
     if (!member.verify(DOMAIN, signed) || !member.formerSigningKeys().isEmpty()) {

@@ -322,7 +322,8 @@ public final class NodeConfig {
         table.get("listen").asAddress(),
         table.find("certificate").map(TomlValue::asPath).orElse(null),
         table.find("key").map(TomlValue::asPath).orElse(null),
-        table.find("token").map(TomlValue::asString).orElse(null));
+        table.find("token").map(TomlValue::asString).orElse(null),
+        table.get("require_token", TomlValue::asBoolean, false));
   }
 
   private static Map<String, Address> readOverrides(TomlTable table, Predicate<String> isKnown) {

@@ -132,6 +132,22 @@ public final class NodeDirectory {
     return roster;
   }
 
+  /** Signs {@code requestFiles} as one batch, which is possible before a roster lists this node. */
+  public void writeBatch(Path output, List<Path> requestFiles) throws IOException {
+    Optional<Roster> roster =
+        Files.exists(rosterFile) ? Optional.of(loadRoster()) : Optional.empty();
+    Member self =
+        roster
+            .map(each -> each.requireMember(id))
+            .orElseGet(() -> EnrolmentRequest.read(EnrolmentRequest.getFile(path, id)).member());
+    EnrolmentBatch.write(
+        output,
+        self,
+        loadIdentity(self),
+        roster.map(Roster::getRootPublicKeys).orElse(List.of(rootPublicKey)),
+        requestFiles);
+  }
+
   private static boolean hasEntries(Path directory) throws IOException {
     try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
       // A new ext4 volume has this directory.

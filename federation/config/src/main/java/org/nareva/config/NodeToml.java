@@ -29,6 +29,8 @@ final class NodeToml {
       addPath(httpTable, "key", http.key());
       if (http.token() != null) {
         httpTable.put("token", http.token());
+      } else if (http.requiresToken()) {
+        httpTable.put("require_token", true);
       }
     }
     switch (node.records()) {

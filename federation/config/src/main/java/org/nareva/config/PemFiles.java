@@ -30,6 +30,11 @@ final class PemFiles {
     return new String(ConfigFiles.read(file), StandardCharsets.US_ASCII);
   }
 
+  /** Returns whether {@code file} has a PEM block of {@code type}. */
+  static boolean hasBlock(Path file, String type) {
+    return readText(file).contains("-----BEGIN " + type + "-----");
+  }
+
   static <T> T read(Path file, Decoder<T> decoder) {
     String text = readText(file);
     try (PemReader reader = new PemReader(new StringReader(text))) {

@@ -83,6 +83,7 @@ public final class Roster {
   private final Map<String, List<String>> hostIdsByRegion;
   private final List<Member> sites;
   private final List<Member> keyHolders;
+  private final List<Member> operators;
   private final double totalWeight;
   private final SizeClasses sizeClasses;
 
@@ -128,6 +129,7 @@ public final class Roster {
     }
     sites = members.stream().filter(member -> member.role() == Role.SITE).toList();
     keyHolders = members.stream().filter(member -> member.role() == Role.KEY_HOLDER).toList();
+    operators = members.stream().filter(member -> member.role() == Role.OPERATOR).toList();
     sitesByRegion = indexByGroup(sites);
     replicasByGroup =
         indexByGroup(members.stream().filter(member -> member.role().isAggregator()).toList());
@@ -174,6 +176,7 @@ public final class Roster {
     hostIdsByRegion = base.hostIdsByRegion;
     sites = base.sites;
     keyHolders = base.keyHolders;
+    operators = base.operators;
     totalWeight = base.totalWeight;
     sizeClasses = base.sizeClasses;
   }
@@ -577,6 +580,10 @@ public final class Roster {
   /** Returns an empty list for an unknown group. */
   public List<Member> getReplicas(String groupId) {
     return replicasByGroup.getOrDefault(groupId, List.of());
+  }
+
+  List<Member> getOperators() {
+    return operators;
   }
 
   public List<Member> getKeyHolders() {

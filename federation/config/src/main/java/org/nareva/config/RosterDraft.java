@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ public final class RosterDraft {
   private final Map<String, Member> members = new LinkedHashMap<>();
 
   private final RosterDocument.Builder additions = RosterDocument.newBuilder();
+  private final List<EnrolmentBatch> batches = new ArrayList<>();
   private @Nullable Path settingsFile;
   private RootKey signer;
 
@@ -61,6 +63,32 @@ public final class RosterDraft {
         "%s is already a member; use --replace to give it new keys",
         member.id());
     members.put(member.id(), member);
+  }
+
+  /** Adds sites with ids that no site has had, since an id carries a hospital's spend. */
+  public void addBatch(EnrolmentBatch batch) {
+    for (EnrolmentRequest request : batch.requests()) {
+      String id = request.member().id();
+      ConfigException.require(
+          previous == null || previous.getRemovedSiteIds().stream().noneMatch(id::equalsIgnoreCase),
+          "%s is the id of a removed site, which a batch cannot enrol; confirm its request with that hospital, and --add it separately",
+          id);
+      addMember(request);
+    }
+    batches.add(batch);
+  }
+
+  /** Runs on the final members, so that a voucher that this draft revokes counts for nothing. */
+  private void requireVoucher(EnrolmentBatch batch) {
+    ConfigException.require(
+        members.values().stream()
+            .anyMatch(
+                member ->
+                    member.role() == Role.REGION
+                        && member.group().equals(batch.regionId())
+                        && member.signingKey().equals(batch.voucherKey())),
+        "no replica of region %s in this roster has signed its batch; --add that replica's request too, or ask for a new batch",
+        batch.regionId());
   }
 
   /**
@@ -144,6 +172,7 @@ public final class RosterDraft {
    */
   public Roster signRoster(Path output) throws IOException {
     ConfigException.require(!Files.exists(output), "%s exists; name a new file", output);
+    batches.forEach(this::requireVoucher);
     FederationTerms terms = readTerms();
     List<Member> listed = List.copyOf(members.values());
     Roster roster =

@@ -184,7 +184,7 @@ class ProvisionerTest {
         file, Files.readString(file).replace("http.listen = '127.0.0.1", "http.listen = '0.0.0.0"));
 
     assertThatThrownBy(() -> NodeConfig.load(file))
-        .hasMessageContaining("certificate, key and token are required");
+        .hasMessageContaining("certificate and key are required");
   }
 
   @Test

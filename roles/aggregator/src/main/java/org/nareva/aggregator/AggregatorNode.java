@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -20,6 +21,8 @@ import org.nareva.aggregator.http.BatchedVersions;
 import org.nareva.aggregator.http.Dashboard;
 import org.nareva.aggregator.http.ReadApi;
 import org.nareva.aggregator.http.ReplicaDashboardSource;
+import org.nareva.aggregator.readers.ReaderAccess;
+import org.nareva.aggregator.readers.ReaderService;
 import org.nareva.aggregator.rounds.AdoptedRegions;
 import org.nareva.aggregator.rounds.Aggregation;
 import org.nareva.aggregator.rounds.ChildMonitor;
@@ -38,6 +41,7 @@ import org.nareva.aggregator.transfers.KernelWarmUp;
 import org.nareva.aggregator.transfers.RunningSum;
 import org.nareva.aggregator.transfers.UploadChunkMarshaller;
 import org.nareva.aggregator.versions.VersionHandlers;
+import org.nareva.client.ReaderStore;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
 import org.nareva.protocol.v1.ReplicaStatus;
@@ -52,6 +56,8 @@ public final class AggregatorNode implements AutoCloseable {
   private final LocalReplica replica;
   private Supplier<ReplicaStatus> status = ReplicaStatus::getDefaultInstance;
   private Predicate<LeaderStep> stepChecker = _ -> false;
+
+  private volatile Supplier<Optional<String>> metrics = Optional::empty;
 
   private AggregatorNode(LocalReplica replica) {
     this.replica = replica;
@@ -98,6 +104,11 @@ public final class AggregatorNode implements AutoCloseable {
     return stepChecker.test(LeaderStep.DISK) && getStatus().getReady();
   }
 
+  /** Has the read API serve the Prometheus text of {@code scraper} at {@code /metrics}. */
+  public void serveMetrics(Supplier<String> scraper) {
+    metrics = () -> Optional.of(scraper.get());
+  }
+
   @Override
   public synchronized void close() {
     while (!closers.isEmpty()) {
@@ -142,6 +153,8 @@ public final class AggregatorNode implements AutoCloseable {
     List<BindableService> services = new ArrayList<>(role.getServices());
     services.addFirst(binder);
     services.add(rosters.createService());
+    ReaderStore readers = ReaderStore.open(replica.config);
+    services.add(new ReaderService(readers));
     services.add(new LinkService(replica, authorizer, health));
     closers.push(RpcServer.start(replica.config, services, interceptors)::close);
     status = statusHandlers::createStatus;
@@ -150,7 +163,17 @@ public final class AggregatorNode implements AutoCloseable {
         replica.tier == Tier.NATIONAL
             ? new Dashboard(replica.config, new ReplicaDashboardSource(files, replica))
             : null;
-    closers.push(ReadApi.start(replica.config, role.getVersionSource(), files, dashboard)::close);
+    var access = new ReaderAccess(replica.config, readers);
+    closers.push(access::close);
+    closers.push(
+        ReadApi.start(
+                replica.config,
+                access,
+                role.getVersionSource(),
+                files,
+                dashboard,
+                () -> metrics.get())
+            ::close);
     closers.push(new LeaderLoop(aggregation, adopted)::close);
     KernelWarmUp.startOnce(replica.getRoster().getSettings().dimension());
   }

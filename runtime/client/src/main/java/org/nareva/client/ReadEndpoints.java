@@ -149,6 +149,9 @@ public final class ReadEndpoints implements AutoCloseable {
       return switch (response.statusCode()) {
         case 200 -> response.body();
         case 401 -> throw new RefusedException(Reason.UNAUTHORIZED, uri + " needs a valid token");
+        case 403 ->
+            throw new RefusedException(
+                Reason.UNAUTHORIZED, uri + " needs a token with the scope models");
         case 404 -> throw new RefusedException(Reason.NOT_FOUND, uri + " does not exist");
         default -> throw new IOException("HTTP status " + response.statusCode());
       };

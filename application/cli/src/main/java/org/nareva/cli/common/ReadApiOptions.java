@@ -28,7 +28,10 @@ final class ReadApiOptions {
       description = "A replica's read API, such as http://127.0.0.1:7402. Repeat for fallbacks.")
   List<String> urls;
 
-  @Option(names = "--token-file", paramLabel = "FILE", description = "Holds the bearer token.")
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description = "Holds the token of a reader with the scope models.")
   @Nullable Path tokenFile;
 
   @Option(
@@ -57,7 +60,7 @@ final class ReadApiOptions {
   }
 
   /** The HTTP client would quote an invalid token in its error message. */
-  private static String readToken(Path file) throws IOException {
+  public static String readToken(Path file) throws IOException {
     String token = Files.readString(file).replace("\uFEFF", "").strip();
     if (!token.matches("\\p{Print}+")) {
       throw new IllegalArgumentException(file + ": expected one line of printable ASCII");

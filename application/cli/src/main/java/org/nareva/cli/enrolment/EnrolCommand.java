@@ -34,6 +34,7 @@ import picocli.CommandLine.Spec;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       EnrolCommand.Request.class,
+      VouchCommand.class,
       EnrolCommand.Rekey.class,
       EnrolCommand.Install.class
     })

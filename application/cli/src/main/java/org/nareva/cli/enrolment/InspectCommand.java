@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nareva.cli.common.Output;
+import org.nareva.config.EnrolmentBatch;
 import org.nareva.config.EnrolmentRequest;
 import org.nareva.config.RootKey;
 import org.nareva.config.Roster;
@@ -24,7 +25,10 @@ import picocli.CommandLine.Spec;
 final class InspectCommand implements Runnable {
   @Spec CommandSpec spec;
 
-  @Parameters(paramLabel = "FILE", arity = "1..*", description = "Rosters or signing requests.")
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "1..*",
+      description = "Rosters, signing requests or batches.")
   List<Path> files;
 
   @Option(names = "--root-public-key", paramLabel = "HEX", description = "Verify rosters with it.")
@@ -35,6 +39,12 @@ final class InspectCommand implements Runnable {
     PrintWriter out = spec.commandLine().getOut();
     List<EnrolmentRequest> requests = new ArrayList<>();
     for (Path file : files) {
+      if (EnrolmentBatch.isBatchFile(file)) {
+        EnrolmentBatch batch = EnrolmentBatch.read(file);
+        RosterCommand.printRequests(out, batch.requests());
+        RosterCommand.printBatch(out, batch);
+        continue;
+      }
       RosterFiles.readUnverified(file)
           .ifPresentOrElse(
               roster -> printRoster(out, roster, describeSignature(file)),

@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.cli.common.Output;
+import org.nareva.config.EnrolmentBatch;
 import org.nareva.config.EnrolmentRequest;
 import org.nareva.config.Member;
 import org.nareva.config.Role;
@@ -89,7 +90,11 @@ final class RosterCommand {
             "A federation file, whose nodes are ignored. Default: the settings of --from.")
     @Nullable Path settingsFile;
 
-    @Option(names = "--add", arity = "1..*", paramLabel = "REQUEST", description = "New members.")
+    @Option(
+        names = "--add",
+        arity = "1..*",
+        paramLabel = "REQUEST",
+        description = "New members: their requests, or batches from 'enrol vouch'.")
     List<Path> additions = new ArrayList<>();
 
     @Option(
@@ -172,13 +177,18 @@ final class RosterCommand {
       if (isEmergency) {
         draft.declareEmergency();
       }
-      List<EnrolmentRequest> added = readRequests(additions);
+      List<EnrolmentBatch> batches =
+          additions.stream().filter(EnrolmentBatch::isBatchFile).map(EnrolmentBatch::read).toList();
+      List<EnrolmentRequest> added =
+          readRequests(
+              additions.stream().filter(file -> !EnrolmentBatch.isBatchFile(file)).toList());
       List<EnrolmentRequest> replaced = readRequests(replacements);
       // First, so that a site can leave a region that the same roster removes.
       regionsBySite.forEach(draft::moveSite);
       removedIds.forEach(draft::removeMember);
       removedRegionIds.forEach(draft::removeRegion);
       added.forEach(draft::addMember);
+      batches.forEach(draft::addBatch);
       maxPatientCountsBySite.forEach(draft::setMaxPatientCount);
       organizationsBySite.forEach(draft::setOrganization);
       standbysByRegion.forEach(
@@ -196,6 +206,7 @@ final class RosterCommand {
       if (!added.isEmpty() || !replaced.isEmpty()) {
         printRequests(out, Stream.concat(added.stream(), replaced.stream()).toList());
       }
+      batches.forEach(batch -> printBatch(out, batch));
       Settings settings = roster.getSettings();
       out.printf(
           "Signed roster %d of %s as %s: %d sites in %d regions; epsilon %s over %d rounds, min_sites %d.%n",
@@ -233,6 +244,12 @@ final class RosterCommand {
 
   private static List<EnrolmentRequest> readRequests(List<Path> files) {
     return files.stream().map(EnrolmentRequest::read).toList();
+  }
+
+  static void printBatch(PrintWriter out, EnrolmentBatch batch) {
+    out.printf(
+        "Batch of %d sites of region %s, with fingerprint %s%n",
+        batch.requests().size(), batch.regionId(), batch.fingerprint());
   }
 
   static void printRequests(PrintWriter out, List<EnrolmentRequest> requests) {

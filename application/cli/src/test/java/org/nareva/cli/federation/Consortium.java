@@ -44,7 +44,7 @@ final class Consortium {
 
   private int fileCount;
 
-  /** Deploys one region of 9 sites, without {@code init}. */
+  /** Deploys one region of 9 sites, which come as one batch, without {@code init}. */
   Consortium(Path path) throws IOException {
     this(path, SETTINGS);
   }
@@ -52,7 +52,11 @@ final class Consortium {
   Consortium(Path path, String settings) throws IOException {
     directory = new FederationDirectory(Files.createDirectories(path.resolve("federation")));
     rootPublicKey = runSuccessfully("roster", "keygen", directory.getRootKeyFile()).strip();
-    List<Path> requests = new ArrayList<>(requestRegion("north", 3, 9));
+    List<Path> region = requestRegion("north", 3, 9);
+    List<Path> siteRequests = region.subList(3, region.size());
+    Path batch = createPath();
+    runSuccessfully("enrol", "vouch", getNode("north-replica-0"), "-o", batch, siteRequests);
+    List<Path> requests = new ArrayList<>(region.subList(0, 3));
     requests.add(createRequest("operator", "--role=operator"));
     for (int index = 0; index < 3; index++) {
       requests.add(requestServer("national-" + index, "--role=national"));
@@ -71,8 +75,10 @@ final class Consortium {
         "-o",
         rosterFile,
         "--add",
+        batch,
         requests);
     installRoster(rosterFile, requests);
+    installRoster(rosterFile, siteRequests);
   }
 
   /** Flattens lists among {@code arguments}, and returns the standard output. */

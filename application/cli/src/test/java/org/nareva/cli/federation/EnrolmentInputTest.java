@@ -151,6 +151,52 @@ class EnrolmentInputTest {
   }
 
   @Test
+  void everyCommandShowsOneFingerprintForABatch() throws IOException {
+    Path first = requestElsewhere("first", consortium.rootPublicKey, "north");
+    Path second = requestElsewhere("second", consortium.rootPublicKey, "north");
+    Path batch = consortium.createPath();
+    String output =
+        Consortium.runSuccessfully(
+            "enrol", "vouch", consortium.getNode("north-replica-1"), second, first, "-o", batch);
+    String fingerprint = output.substring(output.lastIndexOf(' ') + 1).strip();
+    String summary = "Batch of 2 sites of region north, with fingerprint " + fingerprint;
+    Path mailed =
+        consortium.writeFile("Hello,\r\n" + Files.readString(batch).replace("\n", "\r\n"));
+
+    assertThat(fingerprint).hasSize(64);
+    assertThat(Consortium.runSuccessfully("roster", "inspect", mailed))
+        .contains(summary, EnrolmentRequest.read(first).fingerprint());
+    assertThat(consortium.trySign(consortium.createPath(), "--add", mailed).out())
+        .contains(summary, "11 sites in 1 regions");
+    assertSignRefused("is a batch", "--replace", batch);
+  }
+
+  @Test
+  void vouchRefusesRequestsThatTheRootWouldRefuse() {
+    Path own = requestElsewhere("own", consortium.rootPublicKey, "north");
+    Path foreign = requestElsewhere("foreign", consortium.rootPublicKey, "south");
+
+    assertVouchRefused("only a regional replica", "national-0", own, own);
+    assertVouchRefused("repeats the id own", "north-replica-0", own, own);
+    assertVouchRefused("only sites of region north", "north-replica-0", own, foreign);
+    assertVouchRefused(
+        "another root public key",
+        "north-replica-0",
+        own,
+        requestElsewhere("a", "0".repeat(64), "north"));
+  }
+
+  private static void assertVouchRefused(
+      String message, String voucherId, Path first, Path second) {
+    Path output = consortium.createPath();
+    CommandResult result =
+        runCommand("enrol", "vouch", consortium.getNode(voucherId), "-o", output, first, second);
+    assertThat(result.err()).contains(message);
+    assertThat(result.status()).isEqualTo(2);
+    assertThat(output).doesNotExist();
+  }
+
+  @Test
   void refusesRequestsThatDoNotFitTheRoster() {
     String root = consortium.rootPublicKey;
     assertSignRefused("already a member", "--add", requestElsewhere("North-Site-0", root, "north"));

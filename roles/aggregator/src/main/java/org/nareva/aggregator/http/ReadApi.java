@@ -5,9 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
 import java.io.IOException;
-import java.security.MessageDigest;
 import java.util.Base64;
+import java.util.EnumSet;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpMethod;
@@ -20,15 +24,17 @@ import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.readers.ReaderAccess;
+import org.nareva.aggregator.readers.ReaderAccess.Decision;
 import org.nareva.aggregator.serving.FileSource;
-import org.nareva.config.HttpConfig;
 import org.nareva.config.NodeConfig;
+import org.nareva.config.ReaderScope;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Reason;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Serves saved versions and the dashboard over HTTP.
+ * Serves saved versions, the dashboard and the metrics over HTTP.
  *
  * <p>A request waits for its content on a virtual thread. A few platform threads then send it
  * without blocking, so a slow reader holds no thread, and many fast ones take only those threads.
@@ -42,21 +48,33 @@ public final class ReadApi implements AutoCloseable {
   private static final int MAX_THREADS = 7;
   private static final int MIN_THREADS = 2;
 
-  private final HttpConfig config;
+  /** The dashboard shows a version's evaluation, which holds no weights. */
+  private static final Pattern EVALUATION_PATH =
+      Pattern.compile("/v1/(tasks/[^/]+/)?models/[^/]+/evaluation");
+
+  private final ReaderAccess access;
+  private final Supplier<Optional<String>> metrics;
   private final VersionRoutes versions;
   private final @Nullable Dashboard dashboard;
   private final Semaphore requestPermits = new Semaphore(MAX_WAITING_REQUESTS);
   private final Server server;
 
-  private ReadApi(NodeConfig node, VersionRoutes versions, @Nullable Dashboard dashboard) {
+  private ReadApi(
+      NodeConfig node,
+      ReaderAccess access,
+      VersionRoutes versions,
+      @Nullable Dashboard dashboard,
+      Supplier<Optional<String>> metrics) {
+    this.access = access;
+    this.metrics = metrics;
     this.versions = versions;
     this.dashboard = dashboard;
-    config = node.getHttp();
+
     QueuedThreadPool threads = new QueuedThreadPool(MAX_THREADS, MIN_THREADS);
     threads.setReservedThreads(0);
     server = new Server(threads);
     server.addConnector(
-        Connectors.create(server, config, node.findHttpsCredentials().orElse(null)));
+        Connectors.create(server, node.getHttp(), node.findHttpsCredentials().orElse(null)));
     server.setErrorHandler(ReadApi::sendServerError);
     server.setHandler(
         new Handler.Abstract() {
@@ -70,11 +88,21 @@ public final class ReadApi implements AutoCloseable {
         });
   }
 
-  /** Starts the server, which also serves and closes {@code dashboard}. */
+  /**
+   * Starts the server, which also serves and closes {@code dashboard}.
+   *
+   * @param metrics returns the Prometheus text, if the process collects metrics
+   */
   public static ReadApi start(
-      NodeConfig config, VersionSource source, FileSource files, @Nullable Dashboard dashboard)
+      NodeConfig config,
+      ReaderAccess access,
+      VersionSource source,
+      FileSource files,
+      @Nullable Dashboard dashboard,
+      Supplier<Optional<String>> metrics)
       throws IOException {
-    ReadApi api = new ReadApi(config, new VersionRoutes(config, source, files), dashboard);
+    ReadApi api =
+        new ReadApi(config, access, new VersionRoutes(config, source, files), dashboard, metrics);
     try {
       api.server.start();
     } catch (Exception e) {
@@ -113,7 +141,7 @@ public final class ReadApi implements AutoCloseable {
           Reason.BUSY, MAX_WAITING_REQUESTS + " requests are waiting", response);
     }
     try {
-      return routeRequest(request, response.getHeaders());
+      return routeRequest(request, response);
     } catch (RefusedException e) {
       return createRefusalReply(e.getReason(), e.getRefusal().getDetail(), response);
     } catch (IOException e) {
@@ -123,24 +151,51 @@ public final class ReadApi implements AutoCloseable {
     }
   }
 
-  private Reply routeRequest(Request request, HttpFields.Mutable headers)
+  private Reply routeRequest(Request request, Response response)
       throws IOException, InterruptedException {
     String path = Request.getPathInContext(request);
     boolean isApi = path.startsWith("/v1/");
-    String token = config.token();
-    if (token != null
-        && !MessageDigest.isEqual(readToken(request).getBytes(UTF_8), token.getBytes(UTF_8))) {
+    HttpFields.Mutable headers = response.getHeaders();
+    Set<ReaderScope> scopes =
+        EVALUATION_PATH.matcher(path).matches()
+            ? EnumSet.allOf(ReaderScope.class)
+            : EnumSet.of(isApi ? ReaderScope.MODELS : ReaderScope.STATUS);
+    Decision decision = access.decideRequest(readToken(request), scopes);
+    if (decision != Decision.ALLOWED) {
       headers.put(
           HttpHeader.WWW_AUTHENTICATE,
           isApi ? "Bearer" : "Basic realm=\"nareva\", charset=\"UTF-8\"");
-      throw new RefusedException(Reason.UNAUTHORIZED, "send \"Authorization: Bearer TOKEN\"");
+      boolean lacksScope = decision == Decision.MISSING_SCOPE;
+      // A browser asks for another password only after a 401.
+      response.setStatus(
+          lacksScope && isApi ? HttpStatus.FORBIDDEN_403 : HttpStatus.UNAUTHORIZED_401);
+      return createErrorReply(
+          Reason.UNAUTHORIZED,
+          lacksScope
+              ? "this reader lacks the scope " + scopes.iterator().next()
+              : "send \"Authorization: Bearer TOKEN\" with the token of a reader that is not revoked",
+          response);
     }
     if (!HttpMethod.GET.is(request.getMethod()) && !HttpMethod.HEAD.is(request.getMethod())) {
       throw new RefusedException(Reason.NOT_FOUND, "the method must be GET or HEAD");
     }
+    if (path.equals("/metrics")) {
+      return getMetrics(headers);
+    }
     return isApi || dashboard == null
         ? versions.getReply(request, headers)
         : dashboard.getReply(request, headers);
+  }
+
+  private Reply getMetrics(HttpFields.Mutable headers) {
+    headers.put(HttpHeader.CACHE_CONTROL, "no-store");
+    String text =
+        metrics
+            .get()
+            .orElseThrow(
+                () ->
+                    new RefusedException(Reason.NOT_FOUND, "this replica runs without --metrics"));
+    return Reply.ofBytes("text/plain; version=0.0.4; charset=utf-8", text.getBytes(UTF_8));
   }
 
   /** Returns the bearer token, or the password that a browser sends with any user name. */

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
@@ -23,9 +24,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.aggregator.readers.ReaderAccess;
 import org.nareva.aggregator.serving.FileLease;
 import org.nareva.aggregator.serving.FileSource;
 import org.nareva.client.Blobs;
+import org.nareva.client.ReaderStore;
 import org.nareva.config.FederationFile;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Provisioner;
@@ -87,7 +90,14 @@ class FileServingTest {
             throw new UnsupportedOperationException();
           }
         };
-    api = ReadApi.start(config, versions, files, null);
+    api =
+        ReadApi.start(
+            config,
+            new ReaderAccess(config, ReaderStore.open(config)),
+            versions,
+            files,
+            null,
+            Optional::empty);
   }
 
   @AfterEach

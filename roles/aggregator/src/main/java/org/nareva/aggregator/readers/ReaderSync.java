@@ -1,0 +1,72 @@
+package org.nareva.aggregator.readers;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Predicate;
+import org.nareva.client.ReaderExchange;
+import org.nareva.client.ReaderStore;
+import org.nareva.config.Member;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.Role;
+
+/**
+ * Fetches the changes of readers that this replica has missed, from its peers and the national
+ * replicas. The operator sends each change to every replica itself, so this only repairs.
+ */
+final class ReaderSync implements AutoCloseable {
+  private static final Duration INTERVAL = Duration.ofSeconds(5);
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private final NodeConfig config;
+  private final ReaderStore store;
+  private final CountDownLatch firstExchange = new CountDownLatch(1);
+  private final Thread thread;
+
+  ReaderSync(NodeConfig config, ReaderStore store) {
+    this.config = config;
+    this.store = store;
+    thread = Thread.startVirtualThread(this::runExchanges);
+  }
+
+  /** Waits until each source has answered or failed once, since the disk may be old or empty. */
+  void awaitFirstExchange() throws InterruptedException {
+    firstExchange.await();
+  }
+
+  private void runExchanges() {
+    Member self = config.getSelf();
+    Predicate<Member> isSource =
+        replica -> replica.role() == Role.NATIONAL || replica.group().equals(self.group());
+    try (var exchange = new ReaderExchange(config, store, TIMEOUT)) {
+      // After a restore of the national group, only the regions have the list.
+      try (var first = new ReaderExchange(config, store, TIMEOUT)) {
+        first.exchangeLists(listReplicas(isSource.or(_ -> self.role() == Role.NATIONAL)));
+      }
+      firstExchange.countDown();
+      while (true) {
+        Thread.sleep(INTERVAL);
+        exchange.exchangeLists(listReplicas(isSource));
+      }
+    } catch (InterruptedException _) {
+      // The replica stops, and has closed its read API.
+      firstExchange.countDown();
+    }
+  }
+
+  private List<Member> listReplicas(Predicate<Member> filter) {
+    return config.getRoster().getMembers().stream()
+        .filter(
+            member -> member.role().isAggregator() && !member.id().equals(config.getSelf().id()))
+        .filter(filter)
+        .toList();
+  }
+
+  /** No write to the data directory may follow the release of its lock. */
+  @Override
+  public void close() {
+    thread.interrupt();
+    Uninterruptibles.joinUninterruptibly(thread, TIMEOUT);
+  }
+}
