@@ -4,10 +4,13 @@
 libfaketime moves each process's wall clock, and no operator acts. --control moves no clock.
 """
 
-import sys
+import os
+import subprocess
+import time
+from pathlib import Path
 
-sys.dont_write_bytecode = True
-from federation import *
+from federation import Federation, build_toml
+from harness.scenario import require_condition, run_on_federation
 
 SITE_ID = "north-site-8"
 
@@ -30,7 +33,7 @@ def check_clocks(federation: Federation, is_control: bool) -> tuple[bool, str]:
 
     set_offset(shared_clock, 0)
     set_offset(site_clock, 0)
-    federation.environment |= {
+    os.environ |= {
         "LD_PRELOAD": libraries[0],
         "FAKETIME_TIMESTAMP_FILE": str(shared_clock),
         "FAKETIME_CACHE_DURATION": "1",
@@ -38,7 +41,7 @@ def check_clocks(federation: Federation, is_control: bool) -> tuple[bool, str]:
         "FAKETIME_FORCE_MONOTONIC_FIX": "0",
     }
     federation.start_nodes(separate_site_ids=[SITE_ID])
-    federation.environment["FAKETIME_TIMESTAMP_FILE"] = str(site_clock)
+    os.environ["FAKETIME_TIMESTAMP_FILE"] = str(site_clock)
     federation.start_process(SITE_ID)
     require_condition(federation.wait_for_versions(timeout_s=180, site_count=9), "no version before the jump")
     set_offset(shared_clock, 1100)
@@ -56,4 +59,4 @@ def check_clocks(federation: Federation, is_control: bool) -> tuple[bool, str]:
     return federation.wait_for_versions(site_count=9), "the site returns without a restart once its clock is corrected"
 
 
-run_scenario(check_clocks)
+run_on_federation(Federation, check_clocks)
