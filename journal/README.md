@@ -55,7 +55,9 @@ The tables list the key decisions. The other entries in each directory are mostl
 | Decision | Superseded by |
 | --- | --- |
 | [Changing the roster of a running federation](enrolment/roster-updates.md), and the entries on installed, pending and urgent rosters | [Roster certificates](enrolment/roster-certificates.md) |
-| [Renewing certificates without a restart](enrolment/certificate-renewal.md) | |
+| [Renewing certificates without a restart](enrolment/certificate-renewal.md) | [Nodes issue their own certificates](enrolment/self-issued-certificates.md) |
+| [A region vouches for its hospitals](enrolment/batches.md), with the count of manual steps | |
+| [Named readers with scopes](enrolment/named-readers.md) | |
 | [A group grows and shrinks through a roster](enrolment/changing-the-voters.md) | |
 
 ## [versions/](versions)

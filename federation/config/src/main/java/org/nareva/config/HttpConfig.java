@@ -22,7 +22,7 @@ public record HttpConfig(
 
   /** How to replace {@code token}. */
   public static final String TOKEN_ADVICE =
-      "node.toml has http.token, which everyone shares; import it with 'nareva reader add --token-file', and replace that line by require_token = true";
+      "node.toml has http.token, which everyone shares; import it with 'nareva reader add --token-file', and replace that line by http.require_token = true";
 
   public HttpConfig {
     ConfigException.require(

@@ -109,7 +109,7 @@ class EnrolmentBatchTest {
         .setRegionId(REGION_ID)
         .addRequests(
             EnrolmentRequest.readSigned(
-                NodeDirectory.create(createPath(), node, root.getPublicKey())))
+                NodeDirectory.create(createPath(), null, node, root.getPublicKey())))
         .build();
   }
 

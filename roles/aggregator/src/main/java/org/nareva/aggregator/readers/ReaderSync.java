@@ -1,5 +1,6 @@
 package org.nareva.aggregator.readers;
 
+import java.util.concurrent.ThreadLocalRandom;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
@@ -16,7 +17,7 @@ import org.nareva.config.Role;
  * replicas. The operator sends each change to every replica itself, so this only repairs.
  */
 final class ReaderSync implements AutoCloseable {
-  private static final Duration INTERVAL = Duration.ofSeconds(5);
+  private static final Duration INTERVAL = Duration.ofSeconds(10);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private final NodeConfig config;
@@ -39,21 +40,29 @@ final class ReaderSync implements AutoCloseable {
     Member self = config.getSelf();
     Predicate<Member> isSource =
         replica -> replica.role() == Role.NATIONAL || replica.group().equals(self.group());
-    try (var exchange = new ReaderExchange(config, store, TIMEOUT)) {
+    try {
       // After a restore of the national group, only the regions have the list.
-      try (var first = new ReaderExchange(config, store, TIMEOUT)) {
-        first.exchangeLists(listReplicas(isSource.or(_ -> self.role() == Role.NATIONAL)));
-      }
+      exchangeLists(listReplicas(isSource.or(_ -> self.role() == Role.NATIONAL)));
       firstExchange.countDown();
       while (true) {
         Thread.sleep(INTERVAL);
-        exchange.exchangeLists(listReplicas(isSource));
+        List<Member> sources = listReplicas(isSource);
+        if (!sources.isEmpty()) {
+          exchangeLists(List.of(sources.get(ThreadLocalRandom.current().nextInt(sources.size()))));
+        }
       }
     } catch (InterruptedException _) {
       // The replica stops, and has closed its read API.
       firstExchange.countDown();
     }
   }
+
+  /** Keeps no connection, since each national replica would hold one for every regional replica. */
+  private void exchangeLists(List<Member> replicas) throws InterruptedException {
+ try (var exchange = new ReaderExchange(config, store, TIMEOUT)) {
+ exchange.exchangeLists(replicas);
+ }
+ }
 
   private List<Member> listReplicas(Predicate<Member> filter) {
     return config.getRoster().getMembers().stream()
