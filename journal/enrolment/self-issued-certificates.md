@@ -24,7 +24,16 @@ A node of 0.4 and one of 0.5 now fail in the handshake, before the protocol vers
 
 ## Handshake cost
 
-HANDSHAKE
+A server verifies one Ed25519 signature for each new certificate, so once a day for each site, and caches the result by the certificate's bytes. To pay for it, Netty now converts the server's key for BoringSSL once, and not in every handshake. A forwarded call no longer parses its origin's certificate.
+
+Method: one JVM with 2 processors and a serial collector, 1,400 sites with their own keys, each making one handshake over Netty's embedded channels, in three passes. The figure is the server's thread CPU time for a handshake and its first admission. `c4378933` and `99f20a67` alternated three times on a loaded machine, after 3,000 signature checks to compile Ed25519.
+
+| Microseconds | Before | After |
+| --- | --- | --- |
+| First pass: new certificates, cold JVM | 801, 563, 552 | 703, 830, 894 |
+| Third pass: known certificates | 411, 387, 425 | 313, 289, 276 |
+
+The machine's speed varied, and the client's time moved with it. Relative to that, a known certificate costs the server about 5% less, which is the gain of the converted key, and a new one about 30% more. **So the first handshake of a day did become slower,** by about 0.2 ms. That is 20 ms of CPU for a region of 100 sites, and 0.3 s for 1,400 at one server. Without compiled Ed25519 it was 0.4 ms.
 
 ## Checks
 
