@@ -26,6 +26,7 @@ import org.nareva.cli.operator.ReseedCommand;
 import org.nareva.cli.operator.StatusCommand;
 import org.nareva.cli.records.RecordsCommand;
 import org.nareva.cli.simulate.SimulateCommand;
+import org.nareva.cli.task.QueryCommand;
 import org.nareva.cli.task.TaskCommand;
 import org.nareva.monitoring.JsonLogs;
 import org.nareva.monitoring.LibraryLogHandler;
@@ -61,6 +62,7 @@ import picocli.CommandLine.ParameterException;
       StatusCommand.class,
       RecordsCommand.class,
       TaskCommand.class,
+      QueryCommand.class,
       ModelCommand.class,
       PrivacyCommand.class,
       LedgerCommand.class,
