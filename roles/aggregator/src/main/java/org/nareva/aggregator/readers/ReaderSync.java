@@ -1,10 +1,10 @@
 package org.nareva.aggregator.readers;
 
-import java.util.concurrent.ThreadLocalRandom;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import org.nareva.client.ReaderExchange;
 import org.nareva.client.ReaderStore;
@@ -59,10 +59,10 @@ final class ReaderSync implements AutoCloseable {
 
   /** Keeps no connection, since each national replica would hold one for every regional replica. */
   private void exchangeLists(List<Member> replicas) throws InterruptedException {
- try (var exchange = new ReaderExchange(config, store, TIMEOUT)) {
- exchange.exchangeLists(replicas);
- }
- }
+    try (var exchange = new ReaderExchange(config, store, TIMEOUT)) {
+      exchange.exchangeLists(replicas);
+    }
+  }
 
   private List<Member> listReplicas(Predicate<Member> filter) {
     return config.getRoster().getMembers().stream()
