@@ -1,6 +1,6 @@
 # National ingress: a range for each replica
 
-Evaluated on paper, and **not built**.
+Evaluated on paper, and **not built**. [Combined summaries](combined-summaries.md) solve the problem instead.
 
 ## Problem
 

@@ -16,14 +16,14 @@ import org.nareva.config.Roster;
 /** A child's end of the control channel. */
 final class RunnerConnection {
   private final ControlChannel channel;
-  private final Workload workload;
+  private final TriggerFilter triggers;
   private final AtomicLong lastReleaseId = new AtomicLong();
   private final Map<Long, CountDownLatch> waiters = new ConcurrentHashMap<>();
   private long endedRound;
 
   RunnerConnection(ControlChannel channel, Workload workload) {
     this.channel = channel;
-    this.workload = workload;
+    triggers = new TriggerFilter(workload.faults());
   }
 
   /** Executes commands and returns once the host has exited. */
@@ -53,7 +53,7 @@ final class RunnerConnection {
    * is interrupted.
    */
   void reportTrigger(NodeEvent event) {
-    if (workload.faults().stream().noneMatch(fault -> mayDependOn(fault, event))) {
+    if (!triggers.shouldBlock(event)) {
       report(event);
       return;
     }
@@ -76,24 +76,6 @@ final class RunnerConnection {
     while (endedRound < round) {
       wait();
     }
-  }
-
-  /** A round trip to the runner delays the round, so other events do not block. */
-  private static boolean mayDependOn(Fault fault, NodeEvent event) {
-    boolean isOpening =
-        event.kind() == NodeEvent.Kind.OPENED && event.group().equals(Roster.NATIONAL_GROUP);
-    if (fault.round() == event.round() + 1) {
-      // A rollback copies disks at the previous opening.
-      return isOpening && fault.usesSnapshot();
-    }
-    if (fault.round() != event.round()) {
-      return false;
-    }
-    if (event.kind() == NodeEvent.Kind.RECORDED) {
-      return fault.target() instanceof Target.Site site
-          && site.index().formatId().equals(event.node());
-    }
-    return isOpening || fault.getTriggerGroupId().equals(event.group());
   }
 
   private synchronized void recordRoundEnd(long round) {
