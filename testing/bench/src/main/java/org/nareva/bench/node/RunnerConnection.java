@@ -8,10 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.nareva.bench.control.Command;
 import org.nareva.bench.control.ControlChannel;
 import org.nareva.bench.control.NodeEvent;
-import org.nareva.bench.workload.Fault;
-import org.nareva.bench.workload.Target;
 import org.nareva.bench.workload.Workload;
-import org.nareva.config.Roster;
 
 /** A child's end of the control channel. */
 final class RunnerConnection {

@@ -35,7 +35,13 @@ class TriggerFilterTest {
             count ->
                 filter.shouldBlock(
                     new NodeEvent(
-                        0, NodeEvent.Kind.ACCEPTED, "national-0", Roster.NATIONAL_GROUP, 1, count, "")))
+                        0,
+                        NodeEvent.Kind.ACCEPTED,
+                        "national-0",
+                        Roster.NATIONAL_GROUP,
+                        1,
+                        count,
+                        "")))
         .boxed()
         .toList();
   }
