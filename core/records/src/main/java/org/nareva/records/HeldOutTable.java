@@ -124,7 +124,9 @@ public final class HeldOutTable {
     }
     Map<String, ColumnType> columns = new LinkedHashMap<>(snapshot.manifest().columns());
     columns.remove(names.get(labelIndex));
-    var _ = Snapshot.write(directory, snapshot.manifest().describeSubset(columns, summary.getRecordCount()));
+    var _ =
+        Snapshot.write(
+            directory, snapshot.manifest().describeSubset(columns, summary.getRecordCount()));
   }
 
   private static void writeFields(Writer writer, List<String> fields, int omittedIndex) {

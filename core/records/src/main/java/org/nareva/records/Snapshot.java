@@ -48,7 +48,15 @@ public record Snapshot(Path directory, Manifest manifest) {
     /** Returns the manifest of a table for an own trainer, which reveals no other row. */
     Manifest describeSubset(Map<String, ColumnType> keptColumns, long rowCount) {
       return new Manifest(
-          format, source, dialect, path, keptColumns, rowCount, /* skippedRowCount= */ 0, List.of(), /* problem= */ null);
+          format,
+          source,
+          dialect,
+          path,
+          keptColumns,
+          rowCount,
+          /* skippedRowCount= */ 0,
+          List.of(),
+          /* problem= */ null);
     }
   }
 

@@ -115,7 +115,8 @@ public final class TableImport {
                         .resolve(Snapshot.TABLE_NAME))
                 : Writer.nullWriter()) {
       result =
-          new TableImport(input, declaration, mode, progress, tableWriter, skippedWriter, trainingWriter)
+          new TableImport(
+                  input, declaration, mode, progress, tableWriter, skippedWriter, trainingWriter)
               .writeSnapshot(target, directory);
     } catch (UncheckedIOException e) {
       throw e.getCause();

@@ -71,16 +71,7 @@ class HeldOutTableTest {
 
   private static RecordSchema createSchema(EvaluationSettings settings) {
     return RecordSchema.fromJson(
-            "died",
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            RecordSchema.LATEST_ENCODING,
-            "id",
-            settings);
+        "died", null, null, null, null, null, null, RecordSchema.LATEST_ENCODING, "id", settings);
   }
 
   private Snapshot importText(String text, Target target) throws IOException {

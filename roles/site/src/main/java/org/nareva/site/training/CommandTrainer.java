@@ -107,7 +107,8 @@ public final class CommandTrainer implements StreamingTrainer {
     DurableFiles.createDirectories(directory); // This can create the ledger's directory too.
     TrainerSandbox.requireSeparateRecords(node, config);
     snapshot = records.openSnapshot();
-    visibleSnapshot = snapshot.isEmpty() ? snapshot : Optional.of(snapshot.get().selectTrainerView());
+    visibleSnapshot =
+        snapshot.isEmpty() ? snapshot : Optional.of(snapshot.get().selectTrainerView());
     sandbox = new TrainerSandbox(node, config, visibleSnapshot.map(Snapshot::directory));
   }
 
