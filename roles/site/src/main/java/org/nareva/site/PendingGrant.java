@@ -1,6 +1,9 @@
 package org.nareva.site;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.nareva.client.RoundSubscription;
 import org.nareva.protocol.RefusedException;
@@ -21,6 +24,9 @@ final class PendingGrant implements AutoCloseable {
   /** The wait for a grant after which the site logs its cause. */
   private static final Duration WARNING_DELAY = Duration.ofSeconds(10);
 
+  private static final long FIRST_RENEWAL_DELAY_NANOS = Duration.ofMillis(500).toNanos();
+  private static final int MAX_RENEWAL_DOUBLING_COUNT = 3;
+
   private final RoundSubscription subscription;
   private final long round;
   private final long createdAtNanos = System.nanoTime();
@@ -29,8 +35,11 @@ final class PendingGrant implements AutoCloseable {
   private boolean isClosed;
   private boolean hasWarned;
 
-  /** The last expired grant whose renewal was requested. */
+  /** The last expired grant whose renewal was scheduled. */
   private Grant usedAnswer = Grant.getDefaultInstance();
+
+  private int expiryCount;
+  private OptionalLong renewalNanos = OptionalLong.empty();
 
   /** Sends the request after {@code delay}. */
   PendingGrant(RoundSubscription subscription, GrantRequest request, Duration delay) {
@@ -50,7 +59,7 @@ final class PendingGrant implements AutoCloseable {
   }
 
   /**
-   * Waits up to {@code timeout} for an answer that {@link #renewIfExpired} has not seen.
+   * Waits up to {@code timeout} for an answer that {@link #awaitRenewal} has not seen.
    *
    * @throws RefusedException if the region's refusal is final
    */
@@ -70,13 +79,39 @@ final class PendingGrant implements AutoCloseable {
     }
   }
 
-  /** Asks again, once for each expired grant. After a denial, the region answers by itself. */
-  void renewIfExpired() {
+  /**
+   * As {@link #awaitAnswer}, and asks again, once for each expired grant. After a denial, the region
+   * answers by itself.
+   */
+  void awaitRenewal(Duration timeout) throws InterruptedException {
     Grant answer = subscription.getGrant();
     if (isCurrent(answer) && !answer.hasRefusal() && !answer.equals(usedAnswer) && !isValid()) {
       usedAnswer = answer;
+      renewalNanos = OptionalLong.of(System.nanoTime() + drawRenewalDelayNanos(expiryCount++));
+    }
+    if (renewalNanos.isPresent()) {
+      Duration delay = Duration.ofNanos(renewalNanos.getAsLong() - System.nanoTime());
+      if (delay.isPositive()) {
+        awaitAnswer(Comparators.min(timeout, delay));
+        return;
+      }
+      renewalNanos = OptionalLong.empty();
       subscription.sendReport();
     }
+    awaitAnswer(timeout);
+  }
+
+  /**
+   * The first grant may expire while the release is built. Further ones expire in the queues of an
+   * overloaded machine, which immediate requests would keep full.
+   */
+  static long drawRenewalDelayNanos(int previousExpiryCount) {
+    if (previousExpiryCount == 0) {
+      return 0;
+    }
+    long limitNanos =
+        FIRST_RENEWAL_DELAY_NANOS << Math.min(previousExpiryCount - 1, MAX_RENEWAL_DOUBLING_COUNT);
+    return ThreadLocalRandom.current().nextLong(limitNanos / 2, limitNanos);
   }
 
   /** Cancels a request that is not sent yet. Withdrawing a sent one now would reveal this time. */

@@ -122,8 +122,7 @@ final class ScheduledRelease implements AutoCloseable {
     if (!pending.isValid()) {
       awaitEnd();
       site.subscription().updateReport(report -> report.setBuiltRound(round));
-      pending.renewIfExpired();
-      pending.awaitAnswer(Duration.ofSeconds(1));
+      pending.awaitRenewal(Duration.ofSeconds(1));
     }
   }
 

@@ -1,14 +1,14 @@
 package org.nareva.client;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
 import io.grpc.ManagedChannel;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
@@ -29,7 +29,13 @@ import org.nareva.transport.Channels;
  */
 final class AssignmentSearch implements AutoCloseable {
   /** An idle site reports rarely, and then waits this long for the acknowledgement. */
-  private static final Duration ACKNOWLEDGEMENT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration MIN_ACKNOWLEDGEMENT_TIMEOUT = Duration.ofSeconds(2);
+
+  /** After slow acknowledgements. A standby waits 5 s longer than a site's heartbeat interval. */
+  private static final Duration MAX_ACKNOWLEDGEMENT_TIMEOUT = Duration.ofSeconds(4);
+
+  /** An overloaded group causes one search after another, and each handshake adds to the load. */
+  private static final Duration CHANNEL_IDLE_TIMEOUT = Duration.ofSeconds(30);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
@@ -44,13 +50,14 @@ final class AssignmentSearch implements AutoCloseable {
   private final Supplier<String> assigneeId;
   private final BiConsumer<Long, Assignment> listener;
   private final Thread thread;
+  private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
+  private final AcknowledgementTimer acknowledgements = new AcknowledgementTimer();
   private volatile long answeredAtNanos = System.nanoTime();
 
-  /** When the first report after the last answer was sent, or else when it is due. */
-  private volatile long awaitedReportNanos = answeredAtNanos;
+  /** When the acknowledgement of the first report after the last answer is overdue. */
+  private volatile long overdueNanos = answeredAtNanos;
 
   private long nextReportNanos = answeredAtNanos;
-  private boolean isAnswered = true;
   private volatile boolean isDetached;
 
   /** {@code listener} receives each answer's round and assignment, on any thread. */
@@ -70,22 +77,28 @@ final class AssignmentSearch implements AutoCloseable {
   void recordReport(ChildReport report) {
     long nowNanos = System.nanoTime();
     nextReportNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(report.getIntervalMillis());
-    if (isAnswered) {
-      isAnswered = false;
-      awaitedReportNanos = nowNanos;
-    }
+    acknowledgements.recordReport(nowNanos);
+    updateOverdueTime();
   }
 
   void recordView(RoundView view) {
     answeredAtNanos = System.nanoTime();
-    awaitedReportNanos = nextReportNanos;
-    isAnswered = true;
+    acknowledgements.recordAnswer(answeredAtNanos);
+    updateOverdueTime();
     if (view.getRound() == 0) {
       isDetached = view.getNotice().getIsDetached();
       if (isDetached) {
         LockSupport.unpark(thread);
       }
     }
+  }
+
+  private void updateOverdueTime() {
+    overdueNanos =
+        acknowledgements.getUnansweredSinceNanos().orElse(nextReportNanos)
+            + acknowledgements
+                .computeTimeout(MIN_ACKNOWLEDGEMENT_TIMEOUT, MAX_ACKNOWLEDGEMENT_TIMEOUT)
+                .toNanos();
   }
 
   @Override
@@ -100,22 +113,34 @@ final class AssignmentSearch implements AutoCloseable {
         ? 0
         : Math.max(
             answeredAtNanos + Schedule.SEARCH_DELAY.toNanos() - nowNanos,
-            awaitedReportNanos + ACKNOWLEDGEMENT_TIMEOUT.toNanos() - nowNanos);
+            overdueNanos - nowNanos);
   }
 
   private void run() {
+    long searchEndNanos = System.nanoTime();
     try {
       while (!Thread.interrupted()) {
         long remainingNanos = getRemainingNanos();
         if (remainingNanos > 0) {
+          if (System.nanoTime() - searchEndNanos > CHANNEL_IDLE_TIMEOUT.toNanos()) {
+            closeChannels();
+          }
           LockSupport.parkNanos(Math.min(remainingNanos, Schedule.SEARCH_DELAY.toNanos()));
         } else {
           searchHosts();
+          searchEndNanos = System.nanoTime();
         }
       }
     } catch (InterruptedException _) {
       // The subscription has ended.
+    } finally {
+      closeChannels();
     }
+  }
+
+  private void closeChannels() {
+    channels.values().forEach(ManagedChannel::shutdownNow);
+    channels.clear();
   }
 
   /** Returns once the site's group answers again, or the site has another group or roster. */
@@ -137,13 +162,14 @@ final class AssignmentSearch implements AutoCloseable {
       }
     } finally {
       polls.forEach(Thread::interrupt);
+      polls.forEach(Uninterruptibles::joinUninterruptibly);
     }
   }
 
   /** Stays with one replica while it answers and knows a leader. Runs until interrupted. */
   private void pollGroup(List<Member> replicas) {
-    Map<String, ManagedChannel> channels = new HashMap<>();
-    int index = ThreadLocalRandom.current().nextInt(replicas.size());
+    // Each search of one site starts at the same replica, whose channel may still be open.
+    int index = Math.floorMod(config.getSelf().id().hashCode(), replicas.size());
     try {
       for (int pollCount = 1; ; pollCount++) {
         Member member = replicas.get(index);
@@ -157,8 +183,6 @@ final class AssignmentSearch implements AutoCloseable {
       }
     } catch (InterruptedException _) {
       // The search has ended.
-    } finally {
-      channels.values().forEach(ManagedChannel::shutdownNow);
     }
   }
 

@@ -66,8 +66,10 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     thread = createThread();
   }
 
+  /** A region's lease must not wait for a carrier thread behind the calls of all its sites. */
   private Thread createThread() {
-    return Thread.ofVirtual().name(config.getSelf().id() + "-subscription").unstarted(this::run);
+    Thread.Builder builder = isSite ? Thread.ofVirtual() : Thread.ofPlatform().daemon();
+    return builder.name(config.getSelf().id() + "-subscription").unstarted(this::run);
   }
 
   /** Returns whether {@code view} follows {@code previous}. Any other view is a repeat or stale. */

@@ -17,9 +17,6 @@ final class SubscriptionCall {
   /** Every replica is asked this often, so that one leader cannot withhold a new roster. */
   private static final Duration ROSTER_PROBE_INTERVAL = Duration.ofMinutes(5);
 
-  /** An acknowledgement is overdue after this multiple of the recent delay, within the limits. */
-  private static final int DELAY_FACTOR = 3;
-
   private static final Duration MAX_PROBE_DELAY = Duration.ofSeconds(2);
 
   private final Target target;
@@ -27,12 +24,9 @@ final class SubscriptionCall {
   private final Upstream.Subscriber subscriber;
   private final RosterFetcher rosters;
   private final Runnable onProgress;
+  private final AcknowledgementTimer acknowledgements = new AcknowledgementTimer();
   private long nextReportNanos = System.nanoTime();
   private long lastRosterProbeNanos = System.nanoTime();
-  private OptionalLong unansweredSinceNanos = OptionalLong.empty();
-
-  /** The longest recent delay of an acknowledgement. Each further one shrinks it by a quarter. */
-  private long recentDelayNanos;
 
   SubscriptionCall(
       Target target, Upstream.Subscriber subscriber, RosterFetcher rosters, Runnable onProgress) {
@@ -74,7 +68,7 @@ final class SubscriptionCall {
     call.enqueueRequest(report);
     long now = System.nanoTime();
     nextReportNanos = now + TimeUnit.MILLISECONDS.toNanos(report.getIntervalMillis());
-    unansweredSinceNanos = OptionalLong.of(unansweredSinceNanos.orElse(now));
+    acknowledgements.recordReport(now);
     if (now - lastRosterProbeNanos > ROSTER_PROBE_INTERVAL.toNanos()) {
       lastRosterProbeNanos = now;
       tracker.probeAll();
@@ -85,16 +79,13 @@ final class SubscriptionCall {
 
   /** Probes or fails if an acknowledgement is overdue, and returns the time to the next check. */
   private Duration checkAcknowledgement() throws StatusException {
+    OptionalLong unansweredSinceNanos = acknowledgements.getUnansweredSinceNanos();
     if (unansweredSinceNanos.isEmpty()) {
       return Operation.NO_TIMEOUT;
     }
     Duration delay = Duration.ofNanos(System.nanoTime() - unansweredSinceNanos.getAsLong());
     Duration probeDelay =
-        Duration.ofNanos(
-            Math.clamp(
-                DELAY_FACTOR * recentDelayNanos,
-                ReplicaCall.MIN_PROBE_DELAY.toNanos(),
-                MAX_PROBE_DELAY.toNanos()));
+acknowledgements.computeTimeout(ReplicaCall.MIN_PROBE_DELAY, MAX_PROBE_DELAY);
     if (delay.compareTo(probeDelay) < 0) {
       return probeDelay.minus(delay);
     }
@@ -119,12 +110,8 @@ final class SubscriptionCall {
           .withDescription("the leader has not sent roster " + view.getRosterVersion())
           .asException();
     }
-    if (unansweredSinceNanos.isPresent()) {
-      recentDelayNanos =
-          Math.max(System.nanoTime() - unansweredSinceNanos.getAsLong(), recentDelayNanos * 3 / 4);
-    }
+    acknowledgements.recordAnswer(System.nanoTime());
     subscriber.handleView(view);
-    unansweredSinceNanos = OptionalLong.empty();
     onProgress.run();
   }
 }

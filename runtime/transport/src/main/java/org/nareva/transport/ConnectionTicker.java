@@ -2,7 +2,9 @@ package org.nareva.transport;
 
 import io.grpc.netty.shaded.io.netty.channel.ChannelDuplexHandler;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Connection;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,8 @@ abstract class ConnectionTicker extends ChannelDuplexHandler {
 
   private final IntSupplier subscriptionCount;
   private boolean isTicking;
+  private int lastStreamId;
+  private long waitStartNanos = System.nanoTime();
 
   ConnectionTicker(IntSupplier subscriptionCount) {
     this.subscriptionCount = subscriptionCount;
@@ -39,6 +43,30 @@ abstract class ConnectionTicker extends ChannelDuplexHandler {
             > subscriptionCount.getAsInt();
   }
 
+  /** Is called after the client has started a call, or has uploaded bytes. */
+  void restartWait() {
+    waitStartNanos = System.nanoTime();
+  }
+
+  /** Returns the time since {@link #restartWait}. A server's is at most a tick above its client's. */
+  final Duration getWaitTime() {
+    return Duration.ofNanos(System.nanoTime() - waitStartNanos);
+  }
+
+  private boolean runTick(ChannelHandlerContext context) {
+    ChannelHandlerContext http2 = findHttp2(context);
+    if (http2 != null) {
+      Http2Connection connection = ((Http2ConnectionHandler) http2.handler()).connection();
+      int streamId =
+          (connection.isServer() ? connection.remote() : connection.local()).lastStreamCreated();
+      if (streamId != lastStreamId) {
+        lastStreamId = streamId;
+        restartWait();
+      }
+    }
+    return handleTick(context, http2);
+  }
+
   final boolean isTicking() {
     return isTicking;
   }
@@ -47,7 +75,7 @@ abstract class ConnectionTicker extends ChannelDuplexHandler {
     isTicking = true;
     Runnable tick =
         () -> {
-          if (context.channel().isOpen() && handleTick(context, findHttp2(context))) {
+          if (context.channel().isOpen() && runTick(context)) {
             scheduleTick(context);
           } else {
             isTicking = false;

@@ -12,8 +12,8 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a server write at least every second tick on a connection that is in use, for the client's
- * {@link StallDetector}. A client's ping cannot replace this: on a slow link it waits for seconds
+ * Makes a server write at the intervals of {@link StallPolicy} on a connection that is in use, for
+ * the client's {@link StallDetector}. A client's ping cannot replace this: on a slow link it waits for seconds
  * behind an upload.
  */
 final class HeartbeatSender extends ConnectionTicker {
@@ -24,7 +24,7 @@ final class HeartbeatSender extends ConnectionTicker {
   private static final int MIN_BULK_READ_SIZE = 512;
 
   private boolean readSinceTick;
-  private boolean wroteSinceTick;
+  private int ticksUntilWrite;
 
   private HeartbeatSender(IntSupplier subscriptionCount) {
     super(subscriptionCount);
@@ -57,7 +57,10 @@ final class HeartbeatSender extends ConnectionTicker {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     // A new call may be waiting behind the rest of a cancelled upload.
-    readSinceTick |= isBulkRead(message);
+    if (isBulkRead(message)) {
+      readSinceTick = true;
+      restartWait();
+    }
     context.fireChannelRead(message);
     if (!isTicking() && (readSinceTick || hasActiveCalls(findHttp2(context)))) {
       scheduleTick(context);
@@ -67,17 +70,24 @@ final class HeartbeatSender extends ConnectionTicker {
   @Override
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
     // TLS writes an empty buffer for each flush.
-    wroteSinceTick |= message instanceof ByteBuf bytes && bytes.isReadable();
+    if (message instanceof ByteBuf bytes && bytes.isReadable()) {
+      ticksUntilWrite = StallPolicy.computeWriteIntervalTicks(getWaitTime());
+    }
     var _ = context.write(message, promise);
+  }
+
+  @Override
+  void restartWait() {
+    super.restartWait();
+    ticksUntilWrite = Math.min(ticksUntilWrite, StallPolicy.MIN_WRITE_INTERVAL_TICKS);
   }
 
   @Override
   boolean handleTick(ChannelHandlerContext context, @Nullable ChannelHandlerContext http2) {
     boolean isInUse = readSinceTick || hasActiveCalls(http2);
-    boolean isDue = isInUse && !wroteSinceTick;
     readSinceTick = false;
-    wroteSinceTick = false;
-    if (http2 != null && isDue) {
+    ticksUntilWrite = Math.max(0, ticksUntilWrite - 1);
+    if (http2 != null && isInUse && ticksUntilWrite == 0) {
       // A failed write closes the connection, which gRPC reports.
       var _ =
           ((Http2ConnectionHandler) http2.handler())

@@ -1,6 +1,8 @@
 package org.nareva.transport;
 
+import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
+import io.grpc.netty.shaded.io.netty.channel.ChannelPromise;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import java.util.function.IntSupplier;
@@ -14,6 +16,9 @@ import org.slf4j.LoggerFactory;
  */
 final class StallDetector extends ConnectionTicker {
   private static final Logger LOGGER = LoggerFactory.getLogger(StallDetector.class);
+
+  /** However the network splits such a write, the server gets a bulk read. */
+  private static final int MIN_UPLOAD_WRITE_SIZE = 8192;
 
   private final StallPolicy policy;
 
@@ -29,12 +34,27 @@ final class StallDetector extends ConnectionTicker {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    policy.recordRead();
+    policy.recordRead(getWaitTime());
     context.fireChannelRead(message);
   }
 
   @Override
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+    if (message instanceof ByteBuf bytes && bytes.isReadable(MIN_UPLOAD_WRITE_SIZE)) {
+      restartWait();
+    }
+    var _ = context.write(message, promise);
+  }
+
+  @Override
+  void restartWait() {
+    super.restartWait();
+    policy.restartWait();
+  }
+
+  @Override
   public void handlerAdded(ChannelHandlerContext context) {
+    restartWait();
     scheduleTick(context);
   }
 

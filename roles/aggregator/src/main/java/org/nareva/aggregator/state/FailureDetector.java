@@ -340,9 +340,9 @@ public final class FailureDetector {
     }
     boolean isDerived = schedule.siteTimeout() == null;
     boolean isStartingUp = isDerived && round.getNumber() <= 1 && round.getSpec().isEmpty();
-    minHeartbeatInterval = computeMinHeartbeatInterval(states, round, clock.getNowNanos());
     long commonMarginNanos =
         computeMarginNanos(computeCommonDelayNanos(states), MAX_COMMON_MARGIN_NANOS);
+    minHeartbeatInterval = computeMinHeartbeatInterval(states, round, commonMarginNanos, clock.getNowNanos());
     Set<String> silentIds = new HashSet<>();
     Set<String> absentIds = new HashSet<>();
     for (int index = 0; index < states.size(); index++) {
@@ -373,7 +373,7 @@ public final class FailureDetector {
   }
 
   private Duration computeMinHeartbeatInterval(
-      List<ChildState> states, Round round, long nowNanos) {
+      List<ChildState> states, Round round, long commonMarginNanos, long nowNanos) {
     if (tier == Tier.NATIONAL || schedule.siteTimeout() != null) {
       return Duration.ZERO;
     }
@@ -386,7 +386,7 @@ public final class FailureDetector {
             .filter(child -> nowNanos - child.silentSinceNanos < MAX_AWAITED_DELAY.toNanos())
             .count();
     return HeartbeatPacing.computeRoundInterval(
-        awaitedCount, nowNanos - roundStartNanos + inheritedAgeNanos);
+        awaitedCount, nowNanos - roundStartNanos + inheritedAgeNanos, commonMarginNanos);
   }
 
   /**
@@ -396,7 +396,7 @@ public final class FailureDetector {
   private static long computeSearchNanos(Round round, int siteCount) {
     Duration interval =
         round.getAssignment().getRequiredSiteIdsCount() > 0
-            ? HeartbeatPacing.computeRoundInterval(siteCount, Long.MAX_VALUE)
+            ? HeartbeatPacing.computeRoundInterval(siteCount, Long.MAX_VALUE, 0)
             : Schedule.IDLE_HEARTBEAT_INTERVAL;
     return Math.clamp(
         interval.minus(SEARCH_OVERLAP).toNanos(), 0, Schedule.IDLE_HEARTBEAT_INTERVAL.toNanos());

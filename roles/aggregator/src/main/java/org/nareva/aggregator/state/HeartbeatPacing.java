@@ -21,6 +21,9 @@ public final class HeartbeatPacing {
   private static final long FIRST_LIMIT_NANOS = Duration.ofMillis(1500).toNanos();
   private static final long LAST_LIMIT_NANOS = Duration.ofSeconds(8).toNanos();
 
+  /** In a shorter round, late heartbeats follow a failover more often than an overload. */
+  private static final long OVERLOAD_AGE_NANOS = Duration.ofSeconds(10).toNanos();
+
   private HeartbeatPacing() {}
 
   /**
@@ -43,12 +46,14 @@ public final class HeartbeatPacing {
         Math.min(IDLE_SPACING.toNanos() * siteCount, MAX_IDLE_INTERVAL.toNanos()));
   }
 
-  static Duration computeRoundInterval(long awaitedSiteCount, long roundAgeNanos) {
+  /** {@code marginNanos} is what late heartbeats add to the timeouts of all sites. */
+  static Duration computeRoundInterval(long awaitedSiteCount, long roundAgeNanos, long marginNanos) {
+    long overloadNanos = Math.clamp(roundAgeNanos - OVERLOAD_AGE_NANOS, 0, 2 * marginNanos);
     long spacingNanos =
         Math.clamp(roundAgeNanos / ROUND_AGE_DIVISOR, MIN_SPACING_NANOS, MAX_SPACING_NANOS);
     return Duration.ofNanos(
         Math.min(
-            awaitedSiteCount * spacingNanos,
+            awaitedSiteCount * spacingNanos + overloadNanos,
             Math.clamp(roundAgeNanos, FIRST_LIMIT_NANOS, LAST_LIMIT_NANOS)));
   }
 }

@@ -339,14 +339,17 @@ class FailureDetectorTest {
 
   @ParameterizedTest
   @CsvSource({
-    "100, 100, 600, 1000",
-    "100, 100, 6000, 3000",
-    "400, 400, 60000, 8000",
-    "100, 4, 6000, 120",
-    "8, 8, 60000, 400"
+    "100, 100, 600, 200, 1000",
+    "100, 100, 6000, 250, 3000",
+    "400, 400, 60000, 250, 8000",
+    "100, 4, 6000, 250, 120",
+    "8, 8, 60000, 250, 400",
+    "100, 4, 6000, 6000, 120",
+    "8, 8, 60000, 1000, 2400",
+    "8, 8, 60000, 6000, 8000"
   })
-  void heartbeatIntervalGrowsWithTheAwaitedSitesAndTheRoundsAge(
-      int siteCount, int liveCount, int ageMillis, int expectedMillis) {
+  void heartbeatIntervalGrowsWithTheAwaitedSitesTheRoundsAgeAndTheDelays(
+      int siteCount, int liveCount, int ageMillis, int gapMillis, int expectedMillis) {
     region.apply(region.createOpen(2, siteCount));
     List<String> ids = region.getRound().getChildrenList().stream().map(Child::getId).toList();
     ChildReport report = ChildReport.newBuilder().setIntervalMillis(250).build();
@@ -354,7 +357,11 @@ class FailureDetectorTest {
     ids.forEach(id -> detector.recordReport(id, report, 0));
     var _ = detector.classifyChildren(ids, region.getRound(), schedule, new PolicyClock(0));
     long nowNanos = ageMillis * 1_000_000L;
-    ids.subList(0, liveCount).forEach(id -> detector.recordReport(id, report, nowNanos));
+    for (long millis = gapMillis; millis <= ageMillis; millis += gapMillis) {
+      for (String id : ids.subList(0, liveCount)) {
+        detector.recordReport(id, report, millis * 1_000_000);
+      }
+    }
 
     var _ = detector.classifyChildren(ids, region.getRound(), schedule, new PolicyClock(nowNanos));
 
