@@ -34,6 +34,9 @@ final class AssignmentSearch implements AutoCloseable {
   /** After slow acknowledgements. A standby waits 5 s longer than a site's heartbeat interval. */
   private static final Duration MAX_ACKNOWLEDGEMENT_TIMEOUT = Duration.ofSeconds(4);
 
+  /** A leader that keeps its connection alive is probably only overloaded, and gets this much more. */
+  private static final Duration RESPONSIVE_MARGIN = Duration.ofSeconds(10);
+
   /** An overloaded group causes one search after another, and each handshake adds to the load. */
   private static final Duration CHANNEL_IDLE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -47,7 +50,7 @@ final class AssignmentSearch implements AutoCloseable {
 
   private final NodeConfig config;
   private final List<ClientInterceptor> interceptors;
-  private final Supplier<String> assigneeId;
+  private final Supplier<GroupClient> assignee;
   private final BiConsumer<Long, Assignment> listener;
   private final Thread thread;
   private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
@@ -64,11 +67,11 @@ final class AssignmentSearch implements AutoCloseable {
   AssignmentSearch(
       NodeConfig config,
       List<ClientInterceptor> interceptors,
-      Supplier<String> assigneeId,
+      Supplier<GroupClient> assignee,
       BiConsumer<Long, Assignment> listener) {
     this.config = config;
     this.interceptors = interceptors;
-    this.assigneeId = assigneeId;
+    this.assignee = assignee;
     this.listener = listener;
     thread = Thread.ofVirtual().name(config.getSelf().id() + "-search").unstarted(this::run);
     thread.start();
@@ -126,6 +129,10 @@ final class AssignmentSearch implements AutoCloseable {
             closeChannels();
           }
           LockSupport.parkNanos(Math.min(remainingNanos, Schedule.SEARCH_DELAY.toNanos()));
+        } else if (!isDetached
+            && -remainingNanos < RESPONSIVE_MARGIN.toNanos()
+            && assignee.get().hasResponsiveLeader()) {
+          LockSupport.parkNanos(POLL_INTERVAL.toNanos());
         } else {
           searchHosts();
           searchEndNanos = System.nanoTime();
@@ -145,7 +152,7 @@ final class AssignmentSearch implements AutoCloseable {
 
   /** Returns once the site's group answers again, or the site has another group or roster. */
   private void searchHosts() throws InterruptedException {
-    String silentId = assigneeId.get();
+    String silentId = assignee.get().getGroupId();
     Roster roster = config.getRoster();
     List<Thread> polls =
         roster.getHostIds(config.getSelf().group()).stream()
@@ -155,7 +162,7 @@ final class AssignmentSearch implements AutoCloseable {
     try {
       while (getRemainingNanos() <= 0 && config.getRoster().getVersion() == roster.getVersion()) {
         Thread.sleep(POLL_INTERVAL);
-        if (!assigneeId.get().equals(silentId)) {
+        if (!assignee.get().getGroupId().equals(silentId)) {
           answeredAtNanos = System.nanoTime();
           isDetached = false;
         }

@@ -450,6 +450,10 @@ public final class GroupClient implements Upstream {
     throw Status.DATA_LOSS.withDescription(failure).asException();
   }
 
+  boolean hasResponsiveLeader() {
+    return tracker.hasResponsiveLeader();
+  }
+
   private Operation createOperation(String methodName, Duration timeout) {
     String name = methodName + " from " + selfId + " to group " + groupId;
     return new Operation(name, tracker, () -> closed || isObsolete(), backoff, timeout);

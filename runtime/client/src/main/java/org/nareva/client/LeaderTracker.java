@@ -36,6 +36,11 @@ final class LeaderTracker {
 
   private static final long MAX_PROBE_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A slower answer shows an overload, since no grant would arrive in time on such a link. */
+  private static final long OVERLOAD_LATENCY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long OVERLOAD_PROBE_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(8);
+
   /** Covers the TCP and TLS handshakes and the call, at a round trip of 6 s. */
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(25);
 
@@ -98,6 +103,12 @@ final class LeaderTracker {
         && !current.replica().isUnresponsive();
   }
 
+  /** Returns whether a leader is known, and its connection has not fallen silent during a call. */
+  boolean hasResponsiveLeader() {
+    Leader current = leader.get();
+    return current != null && !current.replica().isUnresponsive();
+  }
+
   /** Returns the known leader, or probes and waits up to {@code timeout} for one. */
   @Nullable Leader discoverLeader(Duration timeout) throws InterruptedException {
     if (leader.get() == null) {
@@ -136,10 +147,11 @@ final class LeaderTracker {
 
   /**
    * Probes for a successor of a leader that has left a call waiting for {@code waitTime}. The
-   * interval grows with that time, since the leader may only be overloaded. The probe of the leader
-   * itself lets the transport detect a stalled connection.
+   * interval grows with that time, since the leader may only be overloaded. It omits {@code
+   * monitoredRoute}, whose transport detects a stalled connection by itself. For that, any other
+   * route needs the probe.
    */
-  void probeForSuccessor(Duration waitTime) {
+  void probeForSuccessor(Duration waitTime, @Nullable Replica monitoredRoute) {
     long now = System.nanoTime();
     long last = lastActivityNanos.get();
     long intervalNanos =
@@ -147,11 +159,9 @@ final class LeaderTracker {
             waitTime.toNanos() / PROBE_INTERVAL_DIVISOR,
             MIN_PROBE_INTERVAL_NANOS,
             MAX_PROBE_INTERVAL_NANOS);
-    Leader current = leader.get();
-    boolean isPaused =
-        now - probePauseEndNanos < 0 && current != null && !current.replica().isUnresponsive();
+    boolean isPaused = now - probePauseEndNanos < 0 && hasResponsiveLeader();
     if (!isPaused && now - last >= intervalNanos && lastActivityNanos.compareAndSet(last, now)) {
-      probeAll();
+      getReplicas().stream().filter(each -> !each.equals(monitoredRoute)).forEach(this::startProbe);
     }
   }
 
@@ -215,7 +225,11 @@ final class LeaderTracker {
 
   private void pauseProbes(long probeStartNanos) {
     long now = System.nanoTime();
-    long pauseNanos = Math.min(PROBE_PAUSE_FACTOR * (now - probeStartNanos), MAX_PROBE_PAUSE_NANOS);
+    long latencyNanos = now - probeStartNanos;
+    long pauseNanos =
+        latencyNanos > OVERLOAD_LATENCY_NANOS
+            ? OVERLOAD_PROBE_PAUSE_NANOS
+            : Math.min(PROBE_PAUSE_FACTOR * latencyNanos, MAX_PROBE_PAUSE_NANOS);
     probePauseEndNanos = now + ThreadLocalRandom.current().nextLong(pauseNanos / 2, pauseNanos + 1);
   }
 

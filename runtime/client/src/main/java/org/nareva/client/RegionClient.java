@@ -56,7 +56,7 @@ public final class RegionClient implements Upstream {
   @Override
   public void subscribe(Subscriber subscriber) throws InterruptedException {
     try (var search =
-        new AssignmentSearch(config, interceptors, this::getAssigneeId, this::followAssignment)) {
+        new AssignmentSearch(config, interceptors, this::getClient, this::followAssignment)) {
       callAssignee(
           group -> {
             group.subscribe(
@@ -165,10 +165,6 @@ public final class RegionClient implements Upstream {
       assignment = next;
       var _ = getClient();
     }
-  }
-
-  private synchronized String getAssigneeId() {
-    return getClient().getGroupId();
   }
 
   private synchronized GroupClient getClient() {

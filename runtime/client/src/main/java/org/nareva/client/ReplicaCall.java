@@ -176,7 +176,7 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
       if (target.replica().relay() != null
           || target.replica().isUnresponsive()
           || waitTime.compareTo(nextProbeTime) >= 0) {
-        tracker.probeForSuccessor(waitTime);
+        tracker.probeForSuccessor(waitTime, target.replica());
         nextProbeTime = waitTime.plus(Comparators.max(waitTime, RESPONSIVE_PROBE_DELAY));
       }
       timeout = computeCheckInterval(waitTime);

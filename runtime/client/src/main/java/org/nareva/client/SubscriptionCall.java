@@ -94,7 +94,7 @@ acknowledgements.computeTimeout(ReplicaCall.MIN_PROBE_DELAY, MAX_PROBE_DELAY);
           .withDescription("no heartbeat was acknowledged for " + delay.toMillis() + " ms")
           .asException();
     }
-    tracker.probeForSuccessor(delay);
+    tracker.probeForSuccessor(delay, /* monitoredRoute= */ null);
     return ReplicaCall.computeCheckInterval(delay);
   }
 
