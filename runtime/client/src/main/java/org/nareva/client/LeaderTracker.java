@@ -36,7 +36,7 @@ final class LeaderTracker {
 
   private static final long MAX_PROBE_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** A slower answer shows an overload, since no grant would arrive in time on such a link. */
+  /** One slower answer may follow an outage. Two in a row show an overload. */
   private static final long OVERLOAD_LATENCY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long OVERLOAD_PROBE_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(8);
@@ -59,6 +59,7 @@ final class LeaderTracker {
   private final AtomicLong lastActivityNanos = new AtomicLong(System.nanoTime());
 
   private volatile long probePauseEndNanos = System.nanoTime();
+  private volatile long lastProbeLatencyNanos;
   private volatile @Nullable Throwable lastProbeFailure;
   private volatile long lastDirectProbeNanos = System.nanoTime();
 
@@ -227,9 +228,10 @@ final class LeaderTracker {
     long now = System.nanoTime();
     long latencyNanos = now - probeStartNanos;
     long pauseNanos =
-        latencyNanos > OVERLOAD_LATENCY_NANOS
+        Math.min(latencyNanos, lastProbeLatencyNanos) > OVERLOAD_LATENCY_NANOS
             ? OVERLOAD_PROBE_PAUSE_NANOS
             : Math.min(PROBE_PAUSE_FACTOR * latencyNanos, MAX_PROBE_PAUSE_NANOS);
+    lastProbeLatencyNanos = latencyNanos;
     probePauseEndNanos = now + ThreadLocalRandom.current().nextLong(pauseNanos / 2, pauseNanos + 1);
   }
 
