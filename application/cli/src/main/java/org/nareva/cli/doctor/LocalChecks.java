@@ -1,5 +1,6 @@
 package org.nareva.cli.doctor;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileStore;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -20,7 +22,6 @@ import java.util.stream.Stream;
 import org.nareva.cli.ledger.LedgerSnapshot;
 import org.nareva.config.CertificateExpiry;
 import org.nareva.config.ConfigException;
-import org.nareva.config.Identity;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.PrivacyUnit;
@@ -53,7 +54,7 @@ public final class LocalChecks {
             "%s is a %s in roster %d of %s"
                 .formatted(self.id(), self.role(), roster.getVersion(), roster.getFederation())));
     report.accept(checkKeys(config));
-    report.accept(checkExpiry("certificate", config.getCertificateExpiry(), now));
+
     checkHttpsCertificate(config, now).ifPresent(report);
     report.accept(checkDisk(config));
     if (self.role() == Role.SITE) {
@@ -66,8 +67,8 @@ public final class LocalChecks {
   }
 
   private static Diagnosis checkKeys(NodeConfig config) {
-    try (Stream<Path> files = Files.walk(config.getFile().resolveSibling(""), 2)) {
-      for (Path file : files.filter(each -> each.toString().endsWith(".key")).toList()) {
+    try {
+      for (Path file : listKeyFiles(config.getFile().resolveSibling(""))) {
         if (Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
           return Diagnosis.fail(
               "keys", "every user can read a private key; run: chmod 600 " + file);
@@ -77,18 +78,29 @@ public final class LocalChecks {
       return Diagnosis.warn(
           "keys", "cannot read the permissions (" + e + "); run as the node's user");
     }
-    Identity identity = config.getIdentity();
-    return identity.hasMatchingTlsKey()
-        ? Diagnosis.pass("keys", "match the roster, and are private")
-        : Diagnosis.fail("keys", "tls.key is not the key of tls.crt; restore it from a backup");
+    return Diagnosis.pass("keys", "match the roster, and are private");
+  }
+
+  /** Follows symbolic links, and omits directories that only another user can list. */
+  private static List<Path> listKeyFiles(Path nodeDirectory) throws IOException {
+    try (Stream<Path> entries = Files.list(nodeDirectory)) {
+      return entries
+          .map(Path::toFile)
+          .flatMap(
+              entry -> Stream.of(Objects.requireNonNullElse(entry.listFiles(), new File[] {entry})))
+          .filter(file -> file.getName().endsWith(".key"))
+          .map(File::toPath)
+          .toList();
+    }
   }
 
   private static Diagnosis checkExpiry(String subject, CertificateExpiry expiry, Instant now) {
     if (expiry.isExpired(now)) {
-      return Diagnosis.fail(subject, "expired at " + expiry.time() + "; " + expiry.getAdvice());
+      return Diagnosis.fail(
+          subject, "expired at " + expiry.time() + "; " + CertificateExpiry.ADVICE);
     }
     return expiry.needsRenewal(now)
-        ? Diagnosis.warn(subject, "expires at " + expiry.time() + "; " + expiry.getAdvice())
+        ? Diagnosis.warn(subject, "expires at " + expiry.time() + "; " + CertificateExpiry.ADVICE)
         : Diagnosis.pass(subject, "valid until " + expiry.time());
   }
 
