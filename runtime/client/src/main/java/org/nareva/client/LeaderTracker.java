@@ -227,12 +227,15 @@ final class LeaderTracker {
   private void pauseProbes(long probeStartNanos) {
     long now = System.nanoTime();
     long latencyNanos = now - probeStartNanos;
-    long pauseNanos =
-        Math.min(latencyNanos, lastProbeLatencyNanos) > OVERLOAD_LATENCY_NANOS
-            ? OVERLOAD_PROBE_PAUSE_NANOS
-            : Math.min(PROBE_PAUSE_FACTOR * latencyNanos, MAX_PROBE_PAUSE_NANOS);
+    long pauseNanos = computePauseNanos(latencyNanos, lastProbeLatencyNanos);
     lastProbeLatencyNanos = latencyNanos;
     probePauseEndNanos = now + ThreadLocalRandom.current().nextLong(pauseNanos / 2, pauseNanos + 1);
+  }
+
+  static long computePauseNanos(long latencyNanos, long previousLatencyNanos) {
+    return Math.min(latencyNanos, previousLatencyNanos) > OVERLOAD_LATENCY_NANOS
+        ? OVERLOAD_PROBE_PAUSE_NANOS
+        : Math.min(PROBE_PAUSE_FACTOR * latencyNanos, MAX_PROBE_PAUSE_NANOS);
   }
 
   private Optional<Replica> findReplica(String id) {
