@@ -6,11 +6,12 @@ import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.MethodDescriptor;
-import io.grpc.internal.NoopClientCall;
+import io.grpc.Metadata;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,7 +58,7 @@ class LeaderTrackerTest {
           public <Q, R> ClientCall<Q, R> newCall(
               MethodDescriptor<Q, R> method, CallOptions options) {
             probedIds.add(id);
-            return new NoopClientCall<>();
+            return new UnansweredCall<>();
           }
 
           @Override
@@ -65,5 +66,22 @@ class LeaderTrackerTest {
             return id;
           }
         });
+  }
+
+  private static final class UnansweredCall<Q, R> extends ClientCall<Q, R> {
+    @Override
+    public void start(Listener<R> listener, Metadata headers) {}
+
+    @Override
+    public void request(int count) {}
+
+    @Override
+    public void cancel(@Nullable String message, @Nullable Throwable cause) {}
+
+    @Override
+    public void halfClose() {}
+
+    @Override
+    public void sendMessage(Q message) {}
   }
 }
