@@ -80,8 +80,8 @@ final class PendingGrant implements AutoCloseable {
   }
 
   /**
-   * As {@link #awaitAnswer}, and asks again, once for each expired grant. After a denial, the region
-   * answers by itself.
+   * As {@link #awaitAnswer}, and asks again, once for each expired grant. After a denial, the
+   * region answers by itself.
    */
   void awaitRenewal(Duration timeout) throws InterruptedException {
     Grant answer = subscription.getGrant();

@@ -7,8 +7,8 @@ import io.grpc.ManagedChannel;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
@@ -34,7 +34,9 @@ final class AssignmentSearch implements AutoCloseable {
   /** After slow acknowledgements. A standby waits 5 s longer than a site's heartbeat interval. */
   private static final Duration MAX_ACKNOWLEDGEMENT_TIMEOUT = Duration.ofSeconds(4);
 
-  /** A leader that keeps its connection alive is probably only overloaded, and gets this much more. */
+  /**
+   * A leader that keeps its connection alive is probably only overloaded, and gets this much more.
+   */
   private static final Duration RESPONSIVE_MARGIN = Duration.ofSeconds(10);
 
   /** An overloaded group causes one search after another, and each handshake adds to the load. */
@@ -115,8 +117,7 @@ final class AssignmentSearch implements AutoCloseable {
     return isDetached
         ? 0
         : Math.max(
-            answeredAtNanos + Schedule.SEARCH_DELAY.toNanos() - nowNanos,
-            overdueNanos - nowNanos);
+            answeredAtNanos + Schedule.SEARCH_DELAY.toNanos() - nowNanos, overdueNanos - nowNanos);
   }
 
   private void run() {

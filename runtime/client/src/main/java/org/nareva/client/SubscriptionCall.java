@@ -85,7 +85,7 @@ final class SubscriptionCall {
     }
     Duration delay = Duration.ofNanos(System.nanoTime() - unansweredSinceNanos.getAsLong());
     Duration probeDelay =
-acknowledgements.computeTimeout(ReplicaCall.MIN_PROBE_DELAY, MAX_PROBE_DELAY);
+        acknowledgements.computeTimeout(ReplicaCall.MIN_PROBE_DELAY, MAX_PROBE_DELAY);
     if (delay.compareTo(probeDelay) < 0) {
       return probeDelay.minus(delay);
     }

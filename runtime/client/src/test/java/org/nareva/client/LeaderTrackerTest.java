@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
-import io.grpc.MethodDescriptor;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +37,13 @@ class LeaderTrackerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"30, 30, 240", "600, 600, 2000", "3000, 30, 2000", "30, 3000, 240", "1100, 3000, 8000"})
+  @CsvSource({
+    "30, 30, 240",
+    "600, 600, 2000",
+    "3000, 30, 2000",
+    "30, 3000, 240",
+    "1100, 3000, 8000"
+  })
   void onlyTwoSlowAnswersInARowPauseProbesForLong(
       long latencyMillis, long previousMillis, long expectedMillis) {
     assertThat(

@@ -48,7 +48,9 @@ abstract class ConnectionTicker extends ChannelDuplexHandler {
     waitStartNanos = System.nanoTime();
   }
 
-  /** Returns the time since {@link #restartWait}. A server's is at most a tick above its client's. */
+  /**
+   * Returns the time since {@link #restartWait}. A server's is at most a tick above its client's.
+   */
   final Duration getWaitTime() {
     return Duration.ofNanos(System.nanoTime() - waitStartNanos);
   }

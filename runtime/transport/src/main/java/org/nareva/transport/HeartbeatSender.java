@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a server write at the intervals of {@link StallPolicy} on a connection that is in use, for
- * the client's {@link StallDetector}. A client's ping cannot replace this: on a slow link it waits for seconds
- * behind an upload.
+ * the client's {@link StallDetector}. A client's ping cannot replace this: on a slow link it waits
+ * for seconds behind an upload.
  */
 final class HeartbeatSender extends ConnectionTicker {
   /** Unassigned, so a receiver discards the frame (RFC 9113, section 5.5). */

@@ -52,7 +52,9 @@ final class StallPolicy {
     silentTicks = MIN_WRITE_INTERVAL_TICKS - computeWriteIntervalTicks(waitTime);
   }
 
-  /** Records a new call or uploaded bytes, after which the server writes at its minimum interval. */
+  /**
+   * Records a new call or uploaded bytes, after which the server writes at its minimum interval.
+   */
   synchronized void restartWait() {
     silentTicks = Math.max(0, silentTicks);
   }

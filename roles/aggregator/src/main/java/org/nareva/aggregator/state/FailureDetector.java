@@ -342,7 +342,8 @@ public final class FailureDetector {
     boolean isStartingUp = isDerived && round.getNumber() <= 1 && round.getSpec().isEmpty();
     long commonMarginNanos =
         computeMarginNanos(computeCommonDelayNanos(states), MAX_COMMON_MARGIN_NANOS);
-    minHeartbeatInterval = computeMinHeartbeatInterval(states, round, commonMarginNanos, clock.getNowNanos());
+    minHeartbeatInterval =
+        computeMinHeartbeatInterval(states, round, commonMarginNanos, clock.getNowNanos());
     Set<String> silentIds = new HashSet<>();
     Set<String> absentIds = new HashSet<>();
     for (int index = 0; index < states.size(); index++) {

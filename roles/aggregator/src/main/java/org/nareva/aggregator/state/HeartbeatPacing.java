@@ -47,7 +47,8 @@ public final class HeartbeatPacing {
   }
 
   /** {@code marginNanos} is what late heartbeats add to the timeouts of all sites. */
-  static Duration computeRoundInterval(long awaitedSiteCount, long roundAgeNanos, long marginNanos) {
+  static Duration computeRoundInterval(
+      long awaitedSiteCount, long roundAgeNanos, long marginNanos) {
     long overloadNanos = Math.clamp(roundAgeNanos - OVERLOAD_AGE_NANOS, 0, 2 * marginNanos);
     long spacingNanos =
         Math.clamp(roundAgeNanos / ROUND_AGE_DIVISOR, MIN_SPACING_NANOS, MAX_SPACING_NANOS);
