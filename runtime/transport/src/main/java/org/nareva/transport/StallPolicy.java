@@ -49,7 +49,7 @@ final class StallPolicy {
       timeoutTicks = Math.clamp(SILENCE_FACTOR * silentTicks, timeoutTicks, MAX_TIMEOUT_TICKS);
     }
     isReplaced = false;
-    silentTicks = MIN_WRITE_INTERVAL_TICKS - computeWriteIntervalTicks(waitTime);
+    silentTicks = (long) MIN_WRITE_INTERVAL_TICKS - computeWriteIntervalTicks(waitTime);
   }
 
   /**
