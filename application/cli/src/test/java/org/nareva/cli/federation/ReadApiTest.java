@@ -3,30 +3,23 @@ package org.nareva.cli.federation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.nareva.cli.CommandResult.runCommand;
+import static org.nareva.cli.HttpsCertificates.createCertificate;
+import static org.nareva.cli.HttpsCertificates.createCredentials;
+import static org.nareva.cli.HttpsCertificates.writePem;
 
 import java.io.IOException;
-import java.math.BigInteger;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyPair;
-import java.security.KeyPairGenerator;
 import java.security.KeyStore.PrivateKeyEntry;
-import java.security.cert.Certificate;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Date;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLContext;
-import org.bouncycastle.asn1.x500.X500Name;
-import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -189,25 +182,6 @@ class ReadApiTest {
     }
   }
 
-  private static PrivateKeyEntry createCredentials(Instant expiry) throws Exception {
-    var name = new X500Name("CN=localhost");
-    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-    generator.initialize(256);
-    KeyPair keys = generator.generateKeyPair();
-    var holder =
-        new JcaX509v3CertificateBuilder(
-                name,
-                BigInteger.ONE,
-                Date.from(Instant.EPOCH),
-                Date.from(expiry),
-                name,
-                keys.getPublic())
-            .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()));
-    return new PrivateKeyEntry(
-        keys.getPrivate(),
-        new Certificate[] {new JcaX509CertificateConverter().getCertificate(holder)});
-  }
-
   private static void assertHandshakeSucceeds(URI uri, SSLContext trust) throws Exception {
     try (HttpClient client = HttpClient.newBuilder().sslContext(trust).build()) {
       assertThat(fetchResource(client, uri, "0", null).statusCode()).isEqualTo(401);
@@ -226,19 +200,5 @@ class ReadApiTest {
 
   private static String computeHash(HttpResponse<byte[]> response) {
     return Hashes.toHex(Hashes.compute(response.body()));
-  }
-
-  /** Writes a self-signed certificate for localhost, and returns a context that trusts it. */
-  private static SSLContext createCertificate(Path certificateFile, Path keyFile) throws Exception {
-    PrivateKeyEntry credentials = createCredentials(Instant.now().plus(Duration.ofDays(90)));
-    writePem(certificateFile, credentials.getCertificate());
-    writePem(keyFile, new PemObject("PRIVATE KEY", credentials.getPrivateKey().getEncoded()));
-    return ReaderTls.createContext(List.of(credentials.getCertificate()));
-  }
-
-  private static void writePem(Path file, Object content) throws IOException {
-    try (JcaPEMWriter writer = new JcaPEMWriter(Files.newBufferedWriter(file))) {
-      writer.writeObject(content);
-    }
   }
 }

@@ -14,18 +14,22 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.cli.HttpsCertificates;
 import org.nareva.cli.JvmCommand;
 import org.nareva.cli.Main;
 import org.nareva.config.Address;
 import org.nareva.config.FederationDirectory;
 import org.nareva.config.FederationFile;
 import org.nareva.config.FreePorts;
+import org.nareva.config.HttpConfig;
 import org.nareva.config.Member;
+import org.nareva.config.NodePlan;
 import org.nareva.config.Provisioner;
 import org.nareva.config.Role;
 import org.nareva.config.Schedule;
@@ -44,12 +48,22 @@ class MonitoringTest {
   private final List<Process> processes = new ArrayList<>();
 
   @BeforeEach
-  void createFederation() {
+  void createFederation() throws Exception {
+    // Only a replica with HTTPS has a certificate whose expiry it reports.
+    Path certificateFile = directory.resolve("http.crt");
+    Path keyFile = directory.resolve("http.key");
+    var _ = HttpsCertificates.createCertificate(certificateFile, keyFile);
+    UnaryOperator<NodePlan> enableHttps =
+        node ->
+            node.http() == null
+                ? node
+                : node.withHttp(
+                    new HttpConfig(node.http().listen(), certificateFile, keyFile, null));
     Schedule schedule = new Schedule(Duration.ZERO, TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, 1, false);
     Settings settings = Settings.create(DIMENSION, new Budget(8, 1e-6, 5), 8, schedule);
     federation =
         Provisioner.create(
-            FederationFile.createLocal(settings, List.of(8), 1, 1),
+            FederationFile.createLocal(settings, List.of(8), 1, 1).mapNodes(enableHttps),
             directory.resolve("federation"));
   }
 
