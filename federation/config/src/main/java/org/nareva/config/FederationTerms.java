@@ -37,7 +37,14 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
   static FederationTerms read(TomlTable root, int siteCount, @Nullable Settings previous) {
     Privacy privacy = root.readTable("privacy", table -> readPrivacy(table, siteCount, previous));
     Schedule schedule = root.readTable("schedule", FederationTerms::readSchedule);
-    return read(root, root.get("name").asString(), siteCount, privacy, schedule, previous);
+    return read(
+        root,
+        root.get("name").asString(),
+        siteCount,
+        privacy,
+        schedule,
+        ModelFile.DEFAULT_DIMENSION,
+        previous);
   }
 
   /** Reads a task's file, which has only the keys that tasks do not share. */
@@ -63,6 +70,7 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
         new Privacy(budget, shared.minSites(), shared.floorFraction(), shared.unit()),
         new Schedule(
             period, shared.schedule().deadline(), shared.schedule().grace(), null, null, 0, false),
+        shared.getDefaultTaskDimension(),
         /* previous= */ null);
   }
 
@@ -72,13 +80,16 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
       int siteCount,
       Privacy privacy,
       Schedule schedule,
+      int builtInDimension,
       @Nullable Settings previous) {
     Optimizer builtInOptimizer =
         privacy.unit() == PrivacyUnit.PATIENT ? Optimizer.NEWTON : Optimizer.CALIBRATED;
     Optimizer defaultOptimizer =
         root.find("trainer").isPresent() ? Optimizer.AVERAGING : builtInOptimizer;
     Optimizer optimizer = previous == null ? defaultOptimizer : previous.optimizer();
-    Model model = root.readTable("model", table -> readModel(table, siteCount, privacy, optimizer));
+    Model model =
+        root.readTable(
+            "model", table -> readModel(table, siteCount, privacy, optimizer, builtInDimension));
 
     TensorInfo initial =
         previous == null && model.initial() != null ? model.initial().tensors() : null;
@@ -162,13 +173,17 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
   }
 
   private static Model readModel(
-      TomlTable table, int siteCount, Privacy privacy, Optimizer defaultOptimizer) {
+      TomlTable table,
+      int siteCount,
+      Privacy privacy,
+      Optimizer defaultOptimizer,
+      int builtInDimension) {
     double clipNorm = table.get("clip_norm", TomlValue::asDouble, Settings.DEFAULT_CLIP_NORM);
     ConfigException.require(clipNorm > 0, "clip_norm must be positive, not %s", clipNorm);
     InitialModel initial =
         table.find("initial").map(value -> InitialModel.read(value.asPath())).orElse(null);
     int defaultDimension =
-        initial == null ? ModelFile.DEFAULT_DIMENSION : initial.tensors().layout().getValueCount();
+        initial == null ? builtInDimension : initial.tensors().layout().getValueCount();
     int dimension = table.get("dimension", TomlValue::asInt, defaultDimension);
     ConfigException.require(
         initial == null || dimension == defaultDimension,

@@ -220,6 +220,11 @@ public record Settings(
     return Math.max(hasVectorsOnHeap ? dimension : 0, MAX_HEAP_TASK_DIMENSION);
   }
 
+  /** Returns the default dimension of a later task without an initial model. */
+  int getDefaultTaskDimension() {
+    return optimizer == Optimizer.AVERAGING ? MAX_HEAP_TASK_DIMENSION : dimension;
+  }
+
   private boolean hasOwnModel() {
     return initialModelSha256 != null && optimizer != Optimizer.NEWTON && records == null;
   }

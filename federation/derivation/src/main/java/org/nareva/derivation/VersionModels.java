@@ -52,21 +52,29 @@ public final class VersionModels {
     }
     // A roster names an initial model by its hash without a description.
     return matchesSuppliedModel(
-        version, roster, weightsFile, hash -> expectedHash.equals(Hashes.toHex(hash)));
+        version,
+        roster,
+        weightsFile,
+        ModelDescriptions.createInitial(roster),
+        hash -> expectedHash.equals(Hashes.toHex(hash)));
   }
 
   /** Returns whether {@code version}'s optimizer state is the initial state of its weights. */
   public static boolean matchesSuppliedModel(Version version, Roster roster, Path weightsFile)
       throws IOException {
-    return matchesSuppliedModel(version, roster, weightsFile, _ -> true);
+    return matchesSuppliedModel(
+        version, roster, weightsFile, ModelDescriptions.create(roster, Privacy.PUBLIC), _ -> true);
   }
 
   private static boolean matchesSuppliedModel(
-      Version version, Roster roster, Path weightsFile, Predicate<ByteString> isExpectedModel)
+      Version version,
+      Roster roster,
+      Path weightsFile,
+      ModelDescription description,
+      Predicate<ByteString> isExpectedModel)
       throws IOException {
     try (TensorFile model = TensorFile.open(weightsFile)) {
       model.requireFinite();
-      ModelDescription description = ModelDescriptions.create(roster, Privacy.PUBLIC);
       ByteString undescribedHash =
           computeHash(output -> ModelFile.writeCanonical(output, model, /* description= */ null));
       ByteString weightsHash = version.getWeights().getHash();

@@ -19,7 +19,9 @@ import org.nareva.config.Settings;
 import org.nareva.config.Task;
 import org.nareva.config.TaskFile;
 import org.nareva.config.TaskKind;
+import org.nareva.derivation.ModelDescriptions;
 import org.nareva.documents.Versions;
+import org.nareva.model.ModelDescription;
 import org.nareva.model.ModelFile;
 import org.nareva.model.SchemaChange;
 import org.nareva.privacy.Budget;
@@ -30,6 +32,7 @@ import org.nareva.storage.DurableFiles;
 import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.Safetensors;
 import org.nareva.tensors.TensorFile;
+import org.nareva.tensors.TensorInfo;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -38,6 +41,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "add",
@@ -75,24 +79,20 @@ final class AddTaskCommand implements Callable<Integer> {
     TaskFile file = TaskFile.load(path, operator.getRoster(), id);
     PrintWriter err = spec.commandLine().getErr();
     Path directory = Files.createTempDirectory("nareva-task");
+    ObjectNode parameters = JsonMapper.shared().createObjectNode();
     try {
       if (sourceName != null) {
         NodeConfig source =
             TaskOptions.selectTask(operator, Task.parseName(sourceName), options.getTimeout());
-        file =
-            file.withInitialModel(
-                downloadStart(source, file.settings(), directory.resolve("start.safetensors")));
+        Path start = directory.resolve("start.safetensors");
+        if (downloadStart(source, file.settings(), start)) {
+          parameters.put(ModelDescriptions.NOISED_START_KEY, true);
+        }
+        file = file.withInitialModel(start);
       }
       err.println("Waiting for any round in progress to end.");
       err.flush();
-      var _ =
-          TaskAddition.addTask(
-              operator,
-              options,
-              file,
-              TaskKind.TRAINING,
-              JsonMapper.shared().createObjectNode(),
-              err);
+      var _ = TaskAddition.addTask(operator, options, file, TaskKind.TRAINING, parameters, err);
     } finally {
       DurableFiles.deleteRecursively(directory);
     }
@@ -111,9 +111,9 @@ final class AddTaskCommand implements Callable<Integer> {
 
   /**
    * Saves the model of the task that {@code source} selects as {@code target}, for the settings
-   * {@code next}.
+   * {@code next}. Returns whether it is described as noised.
    */
-  private Path downloadStart(NodeConfig source, Settings next, Path target)
+  private boolean downloadStart(NodeConfig source, Settings next, Path target)
       throws IOException, InterruptedException {
     Settings previous = source.getRoster().getSettings();
     ConfigException.require(
@@ -130,12 +130,13 @@ final class AddTaskCommand implements Callable<Integer> {
         .getErr()
         .printf(
             "Starting from version %d of task %s.%n", Versions.getTaskVersion(version), sourceName);
-    if (!ModelFile.isBuiltIn(TensorFile.readInfo(target))) {
+    TensorInfo info = TensorFile.readInfo(target);
+    if (!ModelFile.isBuiltIn(info)) {
       ConfigException.require(
           next.optimizer() != Optimizer.NEWTON,
           "--from an own model needs model.optimizer and model.server_rate in %s",
           path);
-      return target;
+      return false;
     }
     requireConvertible(previous.records(), next);
     FloatTensors model =
@@ -144,7 +145,9 @@ final class AddTaskCommand implements Callable<Integer> {
     try (OutputStream output = Files.newOutputStream(target)) {
       Safetensors.writeFloats(output, model);
     }
-    return target;
+    return ModelDescription.find(info)
+        .filter(description -> description.privacy() == ModelDescription.Privacy.NOISED)
+        .isPresent();
   }
 
   private static void requireConvertible(@Nullable RecordSchema previous, Settings settings) {

@@ -56,11 +56,8 @@ public record OneRoundTask(CommandSpec spec, ClientOptions client, OneRoundOptio
       @Nullable InitialModel model,
       JsonNode parameters)
       throws IOException, InterruptedException {
-    // The draft is never sent.
-    Task draft = Task.sign(operator, idPrefix, kind, settings, parameters, /* firstRound= */ 1);
-    Roster terms = operator.getRoster().selectTask(draft.signed());
-    terms.requireValidTask();
-    String requestHash = hashRequest(draft);
+    Roster terms = TaskAddition.validateDraft(operator, idPrefix, kind, settings, parameters);
+    String requestHash = hashRequest(terms.findTask().orElseThrow());
     String id =
         Objects.requireNonNullElse(
             options.id, idPrefix + "-" + requestHash.substring(0, ID_HASH_LENGTH));

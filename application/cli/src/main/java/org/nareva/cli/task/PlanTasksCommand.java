@@ -11,7 +11,9 @@ import java.util.regex.Pattern;
 import org.nareva.cli.common.ClientOptions;
 import org.nareva.cli.common.Output;
 import org.nareva.client.status.TaskSummary;
+import org.nareva.config.NodeConfig;
 import org.nareva.config.TaskFile;
+import org.nareva.config.TaskKind;
 import org.nareva.privacy.Accountant;
 import org.nareva.privacy.Budget;
 import picocli.CommandLine.Command;
@@ -20,6 +22,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import tools.jackson.databind.json.JsonMapper;
 
 @Command(
     name = "plan",
@@ -44,7 +47,8 @@ final class PlanTasksCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    TaskPlan plan = TaskPlan.fetch(options.loadOperatorConfig(), options);
+    NodeConfig operator = options.loadOperatorConfig();
+    TaskPlan plan = TaskPlan.fetch(operator, options);
     rows.add(
         List.of(
             "TASK",
@@ -69,6 +73,13 @@ final class PlanTasksCommand implements Callable<Integer> {
               Path.of(repeated.matches() ? repeated.group(1) : argument),
               plan.roster(),
               /* id= */ null);
+      var _ =
+          TaskAddition.validateDraft(
+              operator,
+              file.id(),
+              TaskKind.TRAINING,
+              file.settings(),
+              JsonMapper.shared().createObjectNode());
       Budget budget = file.settings().budget();
       double noise =
           Accountant.computeNoiseMultiplier(Accountant.convertUnitsToRho(budget.getAllowance()), 1);

@@ -14,12 +14,13 @@ import org.nareva.client.GroupClient;
 import org.nareva.client.RosterWatcher;
 import org.nareva.client.status.TaskSummary;
 import org.nareva.config.NodeConfig;
+import org.nareva.config.Roster;
+import org.nareva.config.Settings;
 import org.nareva.config.Task;
 import org.nareva.config.TaskFile;
 import org.nareva.config.TaskKind;
 import org.nareva.derivation.ModelDescriptions;
 import org.nareva.documents.Versions;
-import org.nareva.model.ModelDescription;
 import org.nareva.model.ModelFile;
 import org.nareva.protocol.v1.PublishRequest;
 import org.nareva.protocol.v1.Version;
@@ -30,6 +31,15 @@ import tools.jackson.databind.JsonNode;
 /** Adds a task of any kind to a running federation. */
 public final class TaskAddition {
   private TaskAddition() {}
+
+  /** Returns the roster with the terms of such a task, if they are valid. Sends nothing. */
+  static Roster validateDraft(
+      NodeConfig operator, String id, TaskKind kind, Settings settings, JsonNode parameters) {
+    Task draft = Task.sign(operator, id, kind, settings, parameters, /* firstRound= */ 1);
+    Roster terms = operator.getRoster().selectTask(draft.signed());
+    terms.requireValidTask();
+    return terms;
+  }
 
   /**
    * Signs the task, and returns its version 0 once that is served.
@@ -77,8 +87,7 @@ public final class TaskAddition {
           ModelFile.writeCanonical(
               output,
               model,
-              ModelDescriptions.create(
-                  operator.selectTask(task).getRoster(), ModelDescription.Privacy.PUBLIC));
+              ModelDescriptions.createInitial(operator.selectTask(task).getRoster()));
         }
         request.setFile(Blobs.toRef(BlobId.compute(canonicalFile)));
       }

@@ -90,7 +90,6 @@ final class TaskFederation implements AutoCloseable {
         """
         id = "%s"
         privacy = { share = 0.1, planned_rounds = %d }
-        model.dimension = 2000
         records = { %s }
         """
             .formatted(id, roundCount, records));

@@ -17,10 +17,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.nareva.client.ModelReader;
 import org.nareva.client.ReadEndpoints;
 import org.nareva.documents.Artifact;
+import org.nareva.model.ModelDescription;
 import org.nareva.privacy.Accountant;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.DurableFiles;
+import org.nareva.tensors.TensorFile;
 import tools.jackson.databind.JsonNode;
 
 class TasksTest {
@@ -47,6 +49,10 @@ class TasksTest {
       }
       assertThat(predictRisks(federation, "--task=february", "--version=0"))
           .isEqualTo(predictRisks(federation));
+      Path start = directory.resolve("start.safetensors");
+      federation.requireSuccess("model", "get", "--task=february", "--output=" + start);
+      assertThat(ModelDescription.find(TensorFile.readInfo(start)).orElseThrow().privacy())
+          .isEqualTo(ModelDescription.Privacy.NOISED);
       nodes.resumeTraining();
       for (String groupId : List.of("national", "region-0")) {
         // Unlike a receipt, no payment is missed in a failover. There are 12 rounds of 8 sites.
@@ -150,6 +156,12 @@ class TasksTest {
           .contains("leaves 0.00%");
       assertThat(federation.runAsOperator("task", "plan", file + ":8").err())
           .contains("only 70.00% is free");
+      Path large =
+          Files.writeString(
+              directory.resolve("large.toml"),
+              Files.readString(file) + "model.dimension = 4000000");
+      assertThat(federation.runAsOperator("task", "plan", large).err())
+          .contains("the nodes' heaps allow 131072");
       nodes.resumeTraining();
       federation.awaitFinish("mortality", 4);
       federation.awaitFinish("main", 2);

@@ -116,10 +116,11 @@ public final class NewtonOptimizer {
     FeatureEncoding encoding = FeatureEncoding.estimate(layout, counts, meanNoise);
     double baseLogit = StrictMath.log(encoding.getBaseRate() / (1 - encoding.getBaseRate()));
     if (isHistogramComplete(counts, meanNoise, scalars[0]) && (remainingRounds > 0 || !isTrained)) {
-      NewtonState state = NewtonState.create(encoding);
+      NewtonState state = NewtonState.create(encoding, /* hasPriorMeans= */ isTrained);
       state.values[state.weights] = (float) baseLogit;
       if (isTrained) {
         ModelWeights.adoptModel(encoding, state, start.values(), startMap);
+        state.centerPrior();
       }
       return createCheckpoint(
           encoding,

@@ -10,8 +10,8 @@ import org.nareva.tensors.MetadataNumbers;
 import org.nareva.tensors.TensorLayout;
 
 /**
- * The state of the {@link NewtonStep}: six vectors by feature and the block's triangle in one
- * array, and scalars in the metadata. Means weight later rounds more. Mutable.
+ * The state of the {@link NewtonStep}: six or seven vectors by feature and the block's triangle in
+ * one array, and scalars in the metadata. Means weight later rounds more. Mutable.
  */
 final class NewtonState {
   static final String METADATA_KEY = "newton_scalars";
@@ -37,6 +37,9 @@ final class NewtonState {
   /** Of the scaled and centered features. */
   final int weights;
 
+  /** Only a run from a trained model has this vector. Otherwise the offset is that of the next. */
+  private final int priorMeans;
+
   final int meanTriangle;
 
   /** The steps that the means count as. It is 0 and 1 only at the start of a run. */
@@ -50,7 +53,7 @@ final class NewtonState {
 
   final double[] groupVariances = INITIAL_VARIANCES.stream().mapToDouble(value -> value).toArray();
 
-  private NewtonState(int featureCount, float[] values) {
+  private NewtonState(int featureCount, float[] values, boolean hasPriorMeans) {
     this.values = values;
     meanCurvatures = 0;
     meanGradients = featureCount;
@@ -58,13 +61,16 @@ final class NewtonState {
     previousChanges = 3 * featureCount;
     priorVariances = 4 * featureCount;
     weights = 5 * featureCount;
-    meanTriangle = 6 * featureCount;
+    priorMeans = 6 * featureCount;
+    meanTriangle = priorMeans + (hasPriorMeans ? featureCount : 0);
   }
 
-  /** Creates the state of a model of zeros. */
-  static NewtonState create(FeatureEncoding encoding) {
+  /** Creates the state of a model of zeros. {@link #centerPrior} needs {@code hasPriorMeans}. */
+  static NewtonState create(FeatureEncoding encoding, boolean hasPriorMeans) {
     RoundLayout layout = encoding.layout;
-    var state = new NewtonState(layout.featureCount, new float[countValues(encoding)]);
+    var state =
+        new NewtonState(
+            layout.featureCount, new float[countValues(encoding, hasPriorMeans)], hasPriorMeans);
     for (int feature = 0; feature < layout.featureCount; feature++) {
       state.values[state.priorVariances + feature] =
           (float) state.groupVariances[getGroup(layout, feature)];
@@ -75,8 +81,9 @@ final class NewtonState {
   /** Shares the values of {@code tensors}. */
   static NewtonState readFrom(FloatTensors tensors, FeatureEncoding encoding)
       throws InvalidTensorFileException {
-    Dimensions.requireMatch(tensors.values(), countValues(encoding));
-    var state = new NewtonState(encoding.layout.featureCount, tensors.values());
+    boolean hasPriorMeans = tensors.values().length > countValues(encoding, false);
+    Dimensions.requireMatch(tensors.values(), countValues(encoding, hasPriorMeans));
+    var state = new NewtonState(encoding.layout.featureCount, tensors.values(), hasPriorMeans);
     double[] scalars = new double[SCALAR_COUNT + state.groupVariances.length];
     MetadataNumbers.parseInto(scalars, tensors, METADATA_KEY);
     state.stepCount = scalars[0];
@@ -93,6 +100,15 @@ final class NewtonState {
         : 1 + (feature - layout.codeCount - 1) % RoundLayout.FEATURES_PER_COLUMN;
   }
 
+  /** Makes later steps shrink toward the current weights, which noise then does not erase. */
+  void centerPrior() {
+    System.arraycopy(values, weights, values, priorMeans, meanTriangle - priorMeans);
+  }
+
+  float getPriorMean(int feature) {
+    return priorMeans < meanTriangle ? values[priorMeans + feature] : 0;
+  }
+
   /** Adds the scalars to {@code metadata}. */
   FloatTensors toTensors(Map<String, String> metadata) {
     double[] scalars =
@@ -104,8 +120,8 @@ final class NewtonState {
     return new FloatTensors(TensorLayout.ofVector("newton", values.length), values, metadata);
   }
 
-  private static int countValues(FeatureEncoding encoding) {
+  private static int countValues(FeatureEncoding encoding, boolean hasPriorMeans) {
     int blockSize = encoding.block.length;
-    return 6 * encoding.layout.featureCount + blockSize * (blockSize + 1) / 2;
+    return (hasPriorMeans ? 7 : 6) * encoding.layout.featureCount + blockSize * (blockSize + 1) / 2;
   }
 }

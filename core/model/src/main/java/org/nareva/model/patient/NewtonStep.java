@@ -4,8 +4,9 @@ import java.util.Arrays;
 
 /**
  * One damped Newton step from the means of all rounds' totals and weights, under a Cauchy prior
- * whose scales are fitted to those totals. Features outside the block, the <em>tail</em>, have only
- * their own curvature. Used once. journal/models/private-newton.md has the gain of each part.
+ * whose scales are fitted to those totals, and whose center is the run's initial model. Features
+ * outside the block, the <em>tail</em>, have only their own curvature. Used once.
+ * journal/models/private-newton.md has the gain of each part.
  */
 final class NewtonStep {
   private static final double PRIOR_FREEDOM = 1;
@@ -132,8 +133,7 @@ final class NewtonStep {
   private void solveBlock(HessianBlock block, double[] gradient, float[] freedoms) {
     double[] ridge = Arrays.stream(blockFeatures).mapToDouble(this::computeRidge).toArray();
     double[] slope = new double[ridge.length];
-    Arrays.setAll(
-        slope, row -> gradient[row] + ridge[row] * values[state.meanWeights + blockFeatures[row]]);
+    Arrays.setAll(slope, row -> gradient[row] + ridge[row] * computeMeanOffset(blockFeatures[row]));
     double[] step = block.solveStep(slope, ridge);
     double[] variances = block.computePosteriorVariances(ridge);
     for (int row = 0; row < ridge.length; row++) {
@@ -160,7 +160,8 @@ final class NewtonStep {
       double ridge = computeRidge(feature);
       double meanWeight = values[state.meanWeights + feature];
       double slope =
-          gain * encoding.clipNorm * values[state.meanGradients + feature] + ridge * meanWeight;
+          gain * encoding.clipNorm * values[state.meanGradients + feature]
+              + ridge * computeMeanOffset(feature);
       targets[feature] =
           (float) (meanWeight - slope / (gain * (factor * curvature + hessianDeviation) + ridge));
       freedoms[feature] = (float) (gain * curvature / (gain * curvature + ridge));
@@ -245,8 +246,13 @@ final class NewtonStep {
     return feature == 0 ? 0 : scale * scale / values[state.priorVariances + feature];
   }
 
+  /** Returns the mean weight's distance from the prior's mean. */
+  private double computeMeanOffset(int feature) {
+    return values[state.meanWeights + feature] - state.getPriorMean(feature);
+  }
+
   private double computeSquaredTarget(int feature) {
-    double unscaled = targets[feature] * getScale(feature);
+    double unscaled = (targets[feature] - state.getPriorMean(feature)) * getScale(feature);
     return unscaled * unscaled;
   }
 

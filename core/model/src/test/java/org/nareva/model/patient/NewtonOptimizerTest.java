@@ -47,15 +47,13 @@ import org.nareva.tensors.Safetensors;
 class NewtonOptimizerTest {
   private static final int DIMENSION = 1 << 17;
   private static final int SITE_COUNT = 16;
-  private static final Calibration CALIBRATION =
-      Calibration.compute(
-          Query.PATIENT_STATISTICS, SumRange.WIDE, DIMENSION, SITE_COUNT, SITE_COUNT, 1L << 33);
 
   private record Row(double logit, String cells) {}
 
   @TempDir Path directory;
   private final Random random = new Random(1);
   private final List<Double> logits = new ArrayList<>();
+  private Calibration calibration = createCalibration(1L << 33);
   private int recordsPerPatient = 1;
   private RecordSchema schema;
   private EncodedRecords records;
@@ -236,6 +234,25 @@ class NewtonOptimizerTest {
   }
 
   @Test
+  void noisyRunKeepsTheAccuracyOfItsInitialModel() throws IOException {
+    double[] effects = random.doubles(100, -1, 1).toArray();
+    createTable(
+        List.of("code"),
+        List.of(),
+        List.of(),
+        id -> new Row(-1 + effects[id % effects.length], "C" + id % effects.length));
+    Checkpoint checkpoint = ServerOptimizer.createInitial(trainModel(8).weights());
+    double initialError = computeLogitError(checkpoint);
+
+    calibration = createCalibration(1L << 20);
+    for (int remaining = 3; remaining >= 0; remaining--) {
+      checkpoint = runRound(checkpoint, remaining);
+    }
+
+    assertThat(computeLogitError(checkpoint)).isLessThan(initialError + 0.1);
+  }
+
+  @Test
   void copyIsExactAndADamagedOneIsDecodedOrRefused() throws IOException {
     createNumbers(139, 4);
     FloatTensors model = trainModel(3).weights();
@@ -307,6 +324,11 @@ class NewtonOptimizerTest {
             /* groupedByPatient= */ true);
   }
 
+  private static Calibration createCalibration(long allowance) {
+    return Calibration.compute(
+        Query.PATIENT_STATISTICS, SumRange.WIDE, DIMENSION, SITE_COUNT, SITE_COUNT, allowance);
+  }
+
   private static List<String> listColumns(int count) {
     return IntStream.range(0, count).mapToObj(index -> "c" + index).toList();
   }
@@ -330,7 +352,7 @@ class NewtonOptimizerTest {
     new PatientTrainer(records, schema)
         .computeSum(copy == null ? checkpoint.weights() : readCopy(copy))
         .addTo(total);
-    double deviation = CALIBRATION.getStandardDeviation(SITE_COUNT);
+    double deviation = calibration.getStandardDeviation(SITE_COUNT);
     int[] aggregate =
         Arrays.stream(total)
             .mapToInt(
@@ -338,15 +360,15 @@ class NewtonOptimizerTest {
                     (int)
                         Math.rint(
                             random.nextGaussian(
-                                SITE_COUNT * value / CALIBRATION.getUnit(), deviation)))
+                                SITE_COUNT * value / calibration.getUnit(), deviation)))
             .toArray();
     var state = new ByteArrayOutputStream();
     Safetensors.writeFloats(state, checkpoint.optimizerState());
     return NewtonOptimizer.applyStep(
         Safetensors.readFloats(new ByteArrayInputStream(state.toByteArray()), state.size()),
         aggregate,
-        CALIBRATION.getUnit(),
-        CALIBRATION,
+        calibration.getUnit(),
+        calibration,
         SITE_COUNT,
         remainingRounds,
         schema);

@@ -66,8 +66,8 @@ public final class VersionWriter {
   /** Stores version 0 of the task. {@code model} is null if the definition names none. */
   Version.Builder putTaskInitial(@Nullable Path model) throws IOException, InterruptedException {
     return model == null
-        ? putModel(getTaskRoster().getSettings().createBuiltInModel(), /* isDescribed= */ true)
-        : putSupplied(model, /* isDescribed= */ true, usesDeltas());
+        ? putModel(getTaskRoster().getSettings().createBuiltInModel(), describeAsPublic())
+        : putSupplied(model, ModelDescriptions.createInitial(getTaskRoster()), usesDeltas());
   }
 
   /** Stores the model files of version 0 again, as its record {@code initial} has them. */
@@ -81,9 +81,10 @@ public final class VersionWriter {
   private Version.Builder putInitial(boolean isDescribed, boolean usesDeltas)
       throws IOException, InterruptedException {
     Optional<InitialModel> supplied = replica.config.readInitialModel();
+    ModelDescription description = isDescribed ? describeAsPublic() : null;
     return supplied.isPresent()
-        ? putSupplied(supplied.get().file(), isDescribed, usesDeltas)
-        : putModel(replica.getRoster().getSettings().createBuiltInModel(), isDescribed);
+        ? putSupplied(supplied.get().file(), description, usesDeltas)
+        : putModel(replica.getRoster().getSettings().createBuiltInModel(), description);
   }
 
   public void saveInitial() throws IOException, InterruptedException {
@@ -148,17 +149,17 @@ public final class VersionWriter {
 
   /** Stores the weights and the optimizer state of a run that starts from {@code model}. */
   public Version.Builder putSupplied(Path model) throws IOException, InterruptedException {
-    return putSupplied(
-        model, ModelDescription.isAttached(TensorFile.readInfo(model)), usesDeltas());
+    boolean isDescribed = ModelDescription.isAttached(TensorFile.readInfo(model));
+    return putSupplied(model, isDescribed ? describeAsPublic() : null, usesDeltas());
   }
 
-  private Version.Builder putSupplied(Path file, boolean isDescribed, boolean usesDeltas)
+  private Version.Builder putSupplied(
+      Path file, @Nullable ModelDescription description, boolean usesDeltas)
       throws IOException, InterruptedException {
     if (!usesDeltas) {
-      return putModel(ServerOptimizer.createInitial(Safetensors.readFloats(file)), isDescribed);
+      return putModel(ServerOptimizer.createInitial(Safetensors.readFloats(file)), description);
     }
     try (TensorFile model = TensorFile.open(file)) {
-      ModelDescription description = isDescribed ? describeAsPublic() : null;
       BlobId weights =
           replica.getPayloads().put(output -> ModelFile.writeCanonical(output, model, description));
       return createVersion()
@@ -184,12 +185,12 @@ public final class VersionWriter {
         .setRoster(Rosters.getActive(replica.getState()).getFile());
   }
 
-  private Version.Builder putModel(Checkpoint checkpoint, boolean isDescribed)
+  private Version.Builder putModel(Checkpoint checkpoint, @Nullable ModelDescription description)
       throws IOException, InterruptedException {
     Version.Builder version = createVersion();
     var files = new VersionFiles();
     files.addModel(
-        isDescribed ? checkpoint.withDescription(describeAsPublic()) : checkpoint, version);
+        description == null ? checkpoint : checkpoint.withDescription(description), version);
     for (Future<BlobId> write : files.startWrites(replica.getPayloads())) {
       var _ = TaskFailures.awaitResult(write);
     }
