@@ -18,7 +18,7 @@ from typing import Any
 import pytest
 from support import SETTINGS, Manifest, get_artifact, get_pod, render_chart, run_command, wait_until
 
-MEMORY_MIB = 512
+MEMORY_MIB = 640
 NODES: dict[str, dict[str, Any]] = (
     {f"holder-{index}": {"role": "keyholder"} for index in range(7)}
     | {f"national-{index}": {"role": "national"} for index in range(3)}
@@ -164,7 +164,7 @@ class Cluster:
         run_for_nodes(
             "request", lambda name: ["--id", name, "--root-public-key", key, *options[name]]
         )
-        (self.directory / "federation.toml").write_text(SETTINGS)
+        (self.directory / "federation.toml").write_text(SETTINGS.replace("4096", "4000000"))
         sign = "roster sign --root-key root.key --settings federation.toml -o roster --add"
         run_nareva(*sign.split(), *self.directory.glob("nodes/*/*.request"))
         run_for_nodes("install", lambda _: ["roster"])
@@ -193,7 +193,8 @@ def test_pods_train_drain_back_up_and_restore(cluster: Cluster) -> None:
     cluster.wait_for_nodes()
     cluster.wait_for_version()
 
-    for pod in pods.values():
+    for name, pod in pods.items():
+        assert "MemoryError" not in (cluster.directory / f"{name}.log").read_text()
         process = Path(f"/proc/{get_jvm_id(pod)}")
         arguments = (process / "cmdline").read_text()
         limits = re.findall(r"(?:-Xmx|MaxDirectMemorySize=)(\d+)m", arguments)

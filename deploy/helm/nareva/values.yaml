@@ -17,7 +17,7 @@ defaults:
   port: 7400
   # /metrics and the probes, on the pod's address. No Service has this port.
   metricsPort: 9464
-  # The container's request and limit, into which the node fits its heap and buffers. At least 512Mi.
+  # The container's request and limit, into which the node fits its heap and buffers.
   memory: 2Gi
   cpu: "1"
   storage:

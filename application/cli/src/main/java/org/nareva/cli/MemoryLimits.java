@@ -3,13 +3,11 @@ package org.nareva.cli;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import org.nareva.config.Role;
 
 /**
  * The limits of a node's heap and direct buffers, in MiB, so that the process fits in the memory of
  * its container or machine. The kernel would otherwise kill it while the heap is mostly garbage.
- *
- * @param directMib the limit of each of the two counters of direct memory: the JDK's, and the one
- *     with which gRPC's Netty bypasses it
  */
 record MemoryLimits(long heapMib, long directMib) {
   static final long MIN_MEMORY_MIB = 512;
@@ -17,10 +15,7 @@ record MemoryLimits(long heapMib, long directMib) {
   /** Class metadata, compiled code, stacks, the collector's tables and native libraries. */
   static final long JVM_OVERHEAD_MIB = 192;
 
-  /** While the heap is reduced, each counter of direct memory gets this part of what is usable. */
-  private static final int DIRECT_SHARE_DIVISOR = 8;
-
-  private static final long MIN_DIRECT_MIB = 64;
+  private static final long MIN_HEAP_MIB = 128;
 
   /** Returns the limit of this process's control group, or else the machine's memory. */
   static long readMemoryMib() {
@@ -28,17 +23,22 @@ record MemoryLimits(long heapMib, long directMib) {
         >> 20;
   }
 
-  /** Reduces the direct limits first, because they are far above a node's usual use. */
-  MemoryLimits fitInto(long memoryMib) {
-    if (memoryMib < MIN_MEMORY_MIB) {
+  /** Reduces the direct limit first, because it is far above a node's usual use. */
+  MemoryLimits fitInto(long memoryMib, Role role, int eventLoopCount) {
+    // Beside the messages in flight, a replica's two allocators keep 8 MiB for each event loop.
+    long minDirectMib = role.isAggregator() ? 96 + 16L * eventLoopCount : 64;
+    long requiredMib = Math.max(MIN_MEMORY_MIB, JVM_OVERHEAD_MIB + minDirectMib + MIN_HEAP_MIB);
+    if (memoryMib < requiredMib) {
       throw new IllegalStateException(
-          "the memory limit is %d MiB, but a node needs at least %d MiB"
-              .formatted(memoryMib, MIN_MEMORY_MIB));
+          "the memory limit is %d MiB, but this node needs at least %d MiB"
+              .formatted(memoryMib, requiredMib));
     }
     long usableMib = memoryMib - JVM_OVERHEAD_MIB;
-    long reservedMib = Math.max(MIN_DIRECT_MIB, usableMib / DIRECT_SHARE_DIVISOR);
-    long fittedDirectMib = Math.min(directMib, Math.max(reservedMib, (usableMib - heapMib) / 2));
-    return new MemoryLimits(Math.min(heapMib, usableMib - 2 * fittedDirectMib), fittedDirectMib);
+    // A national replica's uploads in flight grow with the number of regions.
+    long reservedMib =
+        Math.min(directMib, Math.max(minDirectMib, role == Role.NATIONAL ? usableMib / 3 : 0));
+    long fittedHeapMib = Math.min(heapMib, usableMib - reservedMib);
+    return new MemoryLimits(fittedHeapMib, Math.min(directMib, usableMib - fittedHeapMib));
   }
 
   List<String> createOptions(long initialHeapMib) {
