@@ -173,7 +173,9 @@ public final class JvmCommand {
     options.add("-XX:MetaspaceSize=128m");
     // In a smaller heap, a round's segments and vectors start one marking after another.
     long initialHeapMib = role == Role.NATIONAL && dimension > Segment.LENGTH ? 256 : 48;
-    options.addAll(fitMemoryLimits(role, heapSize / MIB, nodeCount, eventLoopCount).createOptions(initialHeapMib));
+    options.addAll(
+        fitMemoryLimits(role, heapSize / MIB, nodeCount, eventLoopCount)
+            .createOptions(initialHeapMib));
     options.add("-D" + EventLoops.THREAD_COUNT_PROPERTY + "=" + eventLoopCount);
     // Netty's default is two arenas for each core, and short-lived threads end up using them all.
     options.add("-Dio.grpc.netty.shaded.io.netty.allocator.numDirectArenas=" + eventLoopCount);
@@ -196,9 +198,11 @@ public final class JvmCommand {
     return options;
   }
 
-  private static MemoryLimits fitMemoryLimits(Role role, long heapMib, int nodeCount, int eventLoopCount) {
+  private static MemoryLimits fitMemoryLimits(
+      Role role, long heapMib, int nodeCount, int eventLoopCount) {
     long memoryMib = MemoryLimits.readMemoryMib();
-    MemoryLimits limits = new MemoryLimits(heapMib, 1024 + 4L * nodeCount).fitInto(memoryMib, role, eventLoopCount);
+    MemoryLimits limits =
+        new MemoryLimits(heapMib, 1024 + 4L * nodeCount).fitInto(memoryMib, role, eventLoopCount);
     if (limits.heapMib() < heapMib) {
       System.err.printf(
           "nareva: %d MiB of memory allow a heap of %d MiB; the largest inputs need %d MiB%n",
