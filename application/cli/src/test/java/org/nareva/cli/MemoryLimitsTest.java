@@ -3,6 +3,7 @@ package org.nareva.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.nareva.config.Role;
@@ -14,7 +15,7 @@ class MemoryLimitsTest {
     for (int trial = 0; trial < 10_000; trial++) {
       var requested = new MemoryLimits(random.nextLong(104, 20_000), 1028);
       long memoryMib = random.nextLong(544, 16_000);
-      Role role = Role.values()[random.nextInt(Role.values().length)];
+      Role role = List.of(Role.values()).get(random.nextInt(Role.values().length));
 
       MemoryLimits fitted = requested.fitInto(memoryMib, role, random.nextInt(1, 9));
 
