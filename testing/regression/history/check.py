@@ -16,15 +16,12 @@ import operator
 import re
 import sys
 
+from reader_checks import check_readers
 from signatures import parse_message, verify_signed_record
+from task_checks import check_task_results, check_task_spend, check_task_versions
 
-from cluster import DELTA, EPSILON, FLOOR_FRACTION, ROUND_WINDOW, SLOT_COUNT
+from cluster import CAP, FLOOR_FRACTION, ROUND_WINDOW, compute_slot_count
 
-# The largest rho for (EPSILON, DELTA), in units of 1e-12, by the conversion in docs/design/privacy.md.
-CAP = 1e12 * max(
-    (EPSILON - math.log(1 - 1 / alpha) + math.log(alpha * DELTA) / (alpha - 1)) / alpha
-    for alpha in (1 + 10 ** (step / 5000) for step in range(-25000, 15000))
-)
 DETECTION_S = 2
 
 
@@ -64,6 +61,10 @@ class History(collections.defaultdict):
             if lost["t"] <= time
             and not any(ready["node"] == lost["node"] and lost["t"] < ready["t"] < time - 2 for ready in self["ready"])
         }
+
+    def list_sent_payloads(self):
+        sent = {entry["payload_sha256"] for version in self["version"] for entry in version.get("contributions", ())}
+        return sent | {row["payload"] for row in self["ledger"] if row["receipt"]} | {event["sha"] for event in self["payload"]}
 
     def list_lost_numbers(self):
         return {number for version in self["version"] for number in version.get("lost_versions", ())}
@@ -178,7 +179,8 @@ def check_contents(history):
         row["payload"] for row in history["ledger"] if row["training"] in "FO" and setup["unit"] == "hospital"
     }
     rows = {(row["site"], row["round"], row["payload"], row["cost"], row["total"]) for row in history["ledger"]}
-    failure_rounds = set()
+    failure_rounds, slot_count = set(), compute_slot_count(len(setup["sites"]))
+    numbers = {(version["task"], version["task_version"]): number for number, version in versions.items()}
     for version in (version for version in history["version"] if version["round"] and "contributions" in version):
         number, round_number, time = version["version"], version["round"], version["t"]
         label, listed = (
@@ -199,7 +201,10 @@ def check_contents(history):
                 entry["total_spent"],
             ) not in rows:
                 yield "P4 listed_without_ledger_row", time, f"{label}: {site}"
-        previous_weights = versions[number - 1]["artifacts"]["weights"]["sha256"] if number - 1 in versions else None
+        parent = numbers.get((version["task"], version["task_version"] - 1))
+        # Only main and the tasks "own-*" use trainer.py.
+        is_counted = parent is not None and version["task"].startswith(("main", "own-"))
+        previous_weights = versions[parent]["artifacts"]["weights"]["sha256"] if is_counted else None
         if manifest := manifests.get(number):
             if (
                 manifest["floor"] != max(8, math.ceil(FLOOR_FRACTION * manifest["checked_in"] - 1e-9))
@@ -211,7 +216,7 @@ def check_contents(history):
                     f"{label}: floor {manifest['floor']} of {manifest['checked_in']}, {manifest['key_count']} keys",
                 )
             if {manifest["round"], *manifest["header_rounds"]} != {round_number} or training_hashes.get(
-                number - 1
+                parent
             ) not in (
                 None,
                 manifest["model_hash"],
@@ -231,7 +236,7 @@ def check_contents(history):
                     f"{label}: counted {estimate:.2f}, expected {len(failed)}",
                 )
         expected = {
-            round_number % ROUND_WINDOW * SLOT_COUNT + setup["sites"].index(site) for site in set(listed) - failed
+            round_number % ROUND_WINDOW * slot_count + setup["sites"].index(site) for site in set(listed) - failed
         }
         for index, (after, before) in enumerate(
             zip(
@@ -242,12 +247,12 @@ def check_contents(history):
         ):
             if round(after - before) != (index in expected):
                 rule = (
-                    "P2 wrong_count" if index // SLOT_COUNT == round_number % ROUND_WINDOW else "P7 other_round_in_sum"
+                    "P2 wrong_count" if index // slot_count == round_number % ROUND_WINDOW else "P7 other_round_in_sum"
                 )
                 yield (
                     rule,
                     time,
-                    f"{label}: site {index % SLOT_COUNT}, round {index // SLOT_COUNT} counted {after - before:.2f}",
+                    f"{label}: site {index % slot_count}, round {index // slot_count} counted {after - before:.2f}",
                 )
     for event in history.list_logs("national", "training paused"):
         match = re.search(r"trainers fail.*?(\d+)$", event["detail"])
@@ -328,7 +333,8 @@ def check_rounds(history):
     for event in history["failover"]:
         if event["seconds"] is None or event["seconds"] > 5:
             yield "C5 slow_failover", event["t"], f"{event['label']}: {event['seconds']} s"
-    is_finished = any("BUDGET_EXHAUSTED" in event["detail"] for event in history["log"])
+    has_one_task = history.setup["main_share"] == 1
+    is_finished = has_one_task and any("BUDGET_EXHAUSTED" in event["detail"] for event in history["log"])
     for event in history["recovery"]:
         seconds = event["next_version_s"]
         if seconds is not None and seconds > history.setup["progress_timeout_s"] and event["label"] != "start":
@@ -361,6 +367,7 @@ def check_rounds(history):
         previous = refusals.get(("national", round_number - 1))
         if (
             previous
+            and has_one_task
             and "BUDGET_EXHAUSTED" in previous["detail"]
             and not any(
                 openings.get(round_number - 1, 0) < command["t"] and command["start"] < time
@@ -389,15 +396,17 @@ def check_rounds(history):
 def check_spend(history):
     setup = history.setup
     rows = {row["payload"] or (row["site"], row["round"], row["total"]): row for row in reversed(history["ledger"])}
-    sent = {entry["payload_sha256"] for version in history["version"] for entry in version.get("contributions", ())}
-    sent |= {row["payload"] for row in history["ledger"] if row["receipt"]} | {
-        event["sha"] for event in history["payload"]
-    }
+    sent = history.list_sent_payloads()
     for event in history["payload"]:
         if not 0.4 < event["spread"] < 0.6:
             yield "P3 unmasked_payload", event["t"], f"{event['group']} {event['sha']}"
         if len(set(event["sites"])) < 8 and (event["group"] == "national" or len(event["sites"]) > 1):
             yield "P3 small_summary", event["t"], f"{event['group']} {event['sites']}"
+        region_sizes = collections.Counter(site[0] for site in set(event["sites"]))
+        if len(set(event["sites"])) < len(event["sites"]):
+            yield "P2 site_twice_in_summary", event["t"], f"{event['group']} {event['sites']}"
+        if len(region_sizes) > 1 and min(region_sizes.values()) < 8:
+            yield "P3 small_region_in_combination", event["t"], f"{event['group']} {dict(region_sizes)}"
         if event["is_paid"] is False or (len(event["sites"]) == 1 and event["sha"] not in rows):
             yield "P4 sent_before_ledger", event["t"], f"{event['sites']} {event['sha']}"
         for prefix, count in (
@@ -436,7 +445,7 @@ def check_spend(history):
                 for command in history.list_commands("ledger", f"federation/nodes/{site}", "--accept-max-spend")
             ):
                 yield "P9 charged_without_consent", row["t"], label
-            if row["origin"] == "drawn" and row["cost"] * setup["planned_rounds"] > CAP * (1 + 1e-9):
+            if (row["origin"], row["task"]) == ("drawn", "main") and row["cost"] * setup["planned_rounds"] > CAP * setup["main_share"] * (1 + 1e-9):
                 yield "S7 cost_exceeds_allowance", row["t"], label
             for outage in history["outage"] if row["origin"] == "drawn" else ():
                 paid_time = datetime.datetime.fromisoformat(row["recorded_at"]).timestamp() - setup["start_wall_time"]
@@ -687,6 +696,10 @@ CHECKS = (
     check_reads,
     check_rosters,
     check_operator_versions,
+    check_task_spend,
+    check_task_versions,
+    check_task_results,
+    check_readers,
 )
 
 
@@ -717,10 +730,15 @@ def print_report(events):
         "commands:",
         dict(
             collections.Counter(
-                f"{' '.join(event['arguments'][: 1 + (event['arguments'][0] in ('model', 'roster'))])}={event['status']}"
+                f"{' '.join(event['arguments'][: 1 + (event['arguments'][0] in ('model', 'roster', 'task', 'reader'))])}={event['status']}"
                 for event in history["command"]
             )
         ),
+    )
+    combinations = [event for event in history["payload"] if len({site[0] for site in event["sites"]}) > 1]
+    print(
+        f"additions={len(history.list_logs('', 'added the summaries'))} stored_combinations={len(combinations)}",
+        *(f"{kind}s={len(history[kind])}" for kind in ("task_read", "task_result", "token_read")),
     )
     broken = [rule for rule in counts if not rule.startswith(("limit", "harness"))]
     status = 1 if broken else 2 if counts.get("harness_error") else 0

@@ -6,11 +6,13 @@ Each process has its own group id, by which nft rules identify the connections t
 import collections
 import functools
 import json
+import math
 import operator
 import os
 import re
 import shutil
 import signal
+import string
 import struct
 import subprocess
 import sys
@@ -24,7 +26,13 @@ from harness.scenario import send_request
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 SLOT_COUNT, ROUND_WINDOW, SITES_PER_REGION = 32, 128, 10
+RECORDS_TABLE = '[records]\npatient_id = "patient"\nlabel = "label"\nnumeric = ["stay"]\n'
 EPSILON, DELTA, FLOOR_FRACTION = 1e6, 1e-6, 0.4
+# The largest rho for (EPSILON, DELTA), in units of 1e-12, by the conversion in docs/design/privacy.md.
+CAP = 1e12 * max(
+    (EPSILON - math.log(1 - 1 / alpha) + math.log(alpha * DELTA) / (alpha - 1)) / alpha
+    for alpha in (1 + 10 ** (step / 5000) for step in range(-25000, 15000))
+)
 PARTITION_RULES = {
     "drop": "drop",
     "drop_requests": "ct direction original drop",
@@ -50,6 +58,16 @@ def wait_until(condition, timeout, interval=0.1):
 def create_model(dimension, first_value=0.0):
     header = json.dumps({"w": {"dtype": "F32", "shape": [dimension], "data_offsets": [0, 4 * dimension]}}).encode()
     return struct.pack("<Q", len(header)) + header + struct.pack("<f", first_value) + bytes(4 * dimension - 4)
+
+
+def compute_slot_count(site_count):
+    """Returns the number of coordinates that the trainer uses for one round."""
+    return max(SLOT_COUNT, site_count)
+
+
+def list_records(site_index):
+    """Returns a site's (label, stay) for each patient. The count, the rate and the mean differ between sites."""
+    return [(int(row % (2 + site_index % 3) == 0), 1 + (row + site_index) % 7) for row in range(40 + site_index)]
 
 
 class Node:
@@ -155,6 +173,9 @@ class Cluster:
         site_process_sizes=(1, 2, 7),
         min_training_duration_ms=1500,
         java_options="-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=4",
+        training_spread_ms=1000,
+        main_share=1,
+        requires_token=False,
     ):
         self.work, self.product, self.executable = work, product, product / "bin" / "nareva"
         self.start_time, self.start_wall_time = time.monotonic(), time.time()
@@ -163,9 +184,11 @@ class Cluster:
             os.environ,
             NAREVA_JAVA_OPTS=f"{java_options} -XX:-UsePerfData -Djava.io.tmpdir={work / 'tmp'}",
         )
-        self.regions, self.dimension, self.period_s = "abc"[:region_count], dimension, period_s
+        self.regions, self.dimension, self.period_s = string.ascii_lowercase[:region_count], dimension, period_s
+        self.has_tasks, self.requires_token, self.token = main_share < 1, requires_token, None
         self.progress_timeout_s = 2 * period_s + deadline_s + grace_s + 60
         self.sites = [f"{region}-site-{index}" for region in self.regions for index in range(SITES_PER_REGION)]
+        self.slot_count = compute_slot_count(len(self.sites))
         self.root, self.nodes = work / "federation", {}
         self.roster_file = self.root / "roster"
         self.partitions, self.partition_lock, self.operator_lock = (
@@ -185,7 +208,7 @@ class Cluster:
 base_port = 9600
 national.replicas = {national_count}
 model = {{ initial = "initial.safetensors", clip_norm = 1, server_rate = {len(self.sites)} }}
-privacy = {{ epsilon = {EPSILON}, planned_rounds = {planned_rounds}, min_sites = 8, floor_fraction = {FLOOR_FRACTION}, unit = "{unit}" }}
+privacy = {{ epsilon = {EPSILON}, share = {main_share}, planned_rounds = {planned_rounds}, min_sites = 8, floor_fraction = {FLOOR_FRACTION}, unit = "{unit}" }}
 [schedule]
 period = "{period_s}s"
 deadline = "{deadline_s}s"
@@ -194,10 +217,11 @@ grace = "{grace_s}s"
 command = [{json.dumps(sys.executable)}, "-SI", "trainer.py"]
 directory = "trainer"
 sandbox = "none"
-environment = {{ SLOT_COUNT = "{SLOT_COUNT}", ROUND_WINDOW = "{ROUND_WINDOW}", SITES = "{",".join(self.sites)}" }}
+environment = {{ SLOT_COUNT = "{self.slot_count}", ROUND_WINDOW = "{ROUND_WINDOW}", SITES = "{",".join(self.sites)}" }}
 """
+                + RECORDS_TABLE * self.has_tasks
                 + "".join(
-                    f'[[regions]]\nid = "{region}"\nreplicas = {regional_count}\nsites = {SITES_PER_REGION}\n'
+                    f'[[regions]]\nid = "{region}"\nreplicas = {regional_count}\nsites = {self._write_records(region)}\n'
                     for region in self.regions
                 )
             )
@@ -208,7 +232,7 @@ environment = {{ SLOT_COUNT = "{SLOT_COUNT}", ROUND_WINDOW = "{ROUND_WINDOW}", S
         for index, site in enumerate(self.sites):
             # Different durations spread the uploads, so that faults occur while the lists are partial.
             with open(self.root / "nodes" / site / "policy.toml", "a+") as file:
-                file.write(f'training_duration = "{min_training_duration_ms + index * 370 % 1000}ms"\n')
+                file.write(f'training_duration = "{min_training_duration_ms + index * 370 % training_spread_ms}ms"\n')
                 file.seek(0)
                 if unit == "patient" and not re.search("^trust_trainer_clipping", file.read(), re.MULTILINE):
                     file.write("trust_trainer_clipping = true\n")
@@ -221,12 +245,25 @@ environment = {{ SLOT_COUNT = "{SLOT_COUNT}", ROUND_WINDOW = "{ROUND_WINDOW}", S
             regions=self.regions,
             unit=unit,
             planned_rounds=planned_rounds,
+            main_share=main_share,
             start_wall_time=self.start_wall_time,
             progress_timeout_s=self.progress_timeout_s,
             roster=self.roster_file.read_bytes().hex(),
         )
         self._add_nodes(national_count, regional_count, site_process_sizes)
         self.disk_permits = {group: threading.Semaphore(len(nodes) // 2) for group, nodes in self.groups.items()}
+
+    def _write_records(self, region):
+        """Returns the region's `sites` as TOML. Only a federation with tasks has record files."""
+        if not self.has_tasks:
+            return SITES_PER_REGION
+        sites = [site for site in self.sites if site.startswith(region)]
+        for site in sites:
+            rows = enumerate(list_records(self.sites.index(site)))
+            (self.work / f"{site}.csv").write_text(
+                "patient,site,label,stay\n" + "".join(f"{row + 1},{site},{label},{stay}\n" for row, (label, stay) in rows)
+            )
+        return "[" + ", ".join(f'{{ csv = "{site}.csv" }}' for site in sites) + "]"
 
     def _add_nodes(self, national_count, regional_count, site_process_sizes):
         def add_node(name, command, group=None, ids=None):
@@ -250,8 +287,27 @@ environment = {{ SLOT_COUNT = "{SLOT_COUNT}", ROUND_WINDOW = "{ROUND_WINDOW}", S
 
     def start(self):
         self.set_partition(None)
+        for node in self.replicas if self.requires_token else ():
+            with open(node.directories[0] / "node.toml", "r+") as file:
+                text = file.read()
+                file.seek(0)
+                file.write("http.require_token = true\n" + text)
         for node in self.nodes.values():
             node.start()
+        if self.requires_token:
+            wait_until(lambda: all(node.is_ready() for node in self.replicas), 300)
+            self.token = self.add_reader("observer")
+            (self.work / "observer.token").write_text(self.token)
+
+    def add_reader(self, name):
+        """Returns the new reader's token, or None if `reader add` failed."""
+        status, output = self.run_command("reader", "add", self.root, name, "--scope", "status,models")
+        return None if status else re.search(r"nareva_\S+", output)[0]
+
+    def send_read(self, node, path, timeout, method="GET", headers=(), token=None):
+        """Calls a replica's read API with `token`, or else the observer's."""
+        authorization = {"Authorization": f"Bearer {token or self.token}"} if token or self.token else {}
+        return send_request(node.http_port, path, timeout, method, {**authorization, **dict(headers)})
 
     def close(self):
         self.is_closed = True

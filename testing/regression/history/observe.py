@@ -19,8 +19,7 @@ from contextlib import closing, suppress
 
 from signatures import parse_message
 
-from cluster import ROUND_WINDOW, SLOT_COUNT
-from harness.scenario import send_request
+from cluster import ROUND_WINDOW
 
 RECORD_FILE_FIELDS = {
     "weights": 6,
@@ -34,7 +33,8 @@ RECORD_FILE_FIELDS = {
 }
 LOG_PATTERN = re.compile(
     r"^(\S+)Z \w+ (\S+) - (?:round (\d+): )?(opened|spec has|refused|declined|sealed|saved version|left out|spend recorded"
-    r"|release delivered|summary delivered|training paused|approved manifest|key issued|barred|suspended|leader in)(.*)",
+    r"|release delivered|summary delivered|training paused|approved manifest|key issued|barred|suspended|leader in"
+    r"|added the summaries)(.*)",
     re.MULTILINE,
 )
 
@@ -54,20 +54,22 @@ def parse_record_files(record):
     return {name: f"{blob[1][0].hex()}-{blob[2][0]}" for name, blob in blobs.items()}
 
 
-def describe_payload(content, dimension):
+def parse_task_id(signed_header):
+    return b"".join(parse_message(b"".join(parse_message(signed_header)[1]))[600]).decode() or "main"
+
+
+def describe_payload(content, dimensions):
     """Returns the sites in a payload's trailer and its fraction of mid-range values (0.5 if masked), or None."""
-    for block_count in (
-        dimension // 2048 + 1,
-        -(-dimension // 2048),
-    ):  # Index `dimension` is the failure coordinate.
+    # Index `dimension` is the failure coordinate.
+    for block_count in sorted({-(-(dimension + extra) // 2048) for dimension in dimensions for extra in (0, 1)}):
         for width in range(4, 32):
             trailer = content[block_count * 256 * width :]
-            if re.match(rb"\n[\x80-\xff]+[\x00-\x7f]\n\x08[a-c]-site-\d\x12", trailer):
+            if re.match(rb"\n[\x80-\xff]+[\x00-\x7f]\n\x08[a-z]-site-\d\x12", trailer):
                 words = struct.unpack_from(f"<{64 * width}I", content)
                 streams = [sum(word << 32 * index for index, word in enumerate(words[lane::16])) for lane in range(16)]
                 values = [bits >> width * index & (1 << width) - 1 for bits in streams for index in range(128)]
                 maximum = max(values)
-                sites = [site.decode() for site in re.findall(rb"\n\x08([a-c]-site-\d)\x12", trailer)]
+                sites = [site.decode() for site in re.findall(rb"\n\x08([a-z]-site-\d)\x12", trailer)]
                 return sites, sum(maximum / 4 < value < 3 * maximum / 4 for value in values) / len(values)
     return None
 
@@ -89,7 +91,9 @@ class Observer:
             threading.Lock(),
             [],
         )
-        self.python_reader = None
+        self.dimensions = {cluster.dimension}
+        self.path_prefix = "/v1/records" if cluster.has_tasks else "/v1/models"
+        self.client_package = None
         cluster.on_stop = self.read_ledgers
 
     def start(self):
@@ -100,7 +104,8 @@ class Observer:
             sys.path.append(str(self.cluster.product / "clients" / "python" / "src"))
             import nareva
 
-            jobs += [(0.7, self.read_with_python_client, nareva)] * 2
+            self.client_package = nareva
+            jobs += [(0.7, self.read_with_python_client, nareva)] * 2 * (not self.cluster.has_tasks)
         for job in jobs:
             self.start_job(*job)
 
@@ -130,6 +135,7 @@ class Observer:
                 endpoints,
                 self.cluster.work / "reader.db",
                 root_public_key=self.cluster.root_key,
+                token=self.cluster.token,
                 timeout=5,
             )
             version = reader.get_latest_version()
@@ -140,8 +146,11 @@ class Observer:
 
     def read_version(self, node, selector):
         start = self.cluster.get_time()
-        status, body, _ = send_request(node.http_port, f"/v1/models/{selector}", 20)
+        status, body, _ = self.cluster.send_read(node, f"{self.path_prefix}/{selector}", 20)
         version = json.loads(body) if status == 200 else {}
+        if version:  # In the history, "version" is the number in the chain of all tasks.
+            version.setdefault("task", "main")
+            version["task_version"], version["version"] = version["version"], version.get("record", version["version"])
         self.cluster.record(
             "read",
             start=start,
@@ -183,7 +192,7 @@ class Observer:
             file_holders=[name for name, listing in listings.items() if listing >= set(names)],
         )
         for node in self.cluster.groups["national"] if version["origin"] == "round" else ():
-            status, record, _ = send_request(node.http_port, f"/v1/models/{version['version']}/record", 1)
+            status, record, _ = self.cluster.send_read(node, f"{self.path_prefix}/{version['version']}/record", 1)
             if status == 200 and compute_hash(record) == version["hash"]:  # Only the record names the packed aggregate.
                 packed_aggregate = parse_record_files(record)["packed_aggregate"]
                 event["file_holders"] = [name for name in event["file_holders"] if packed_aggregate in listings[name]]
@@ -191,7 +200,7 @@ class Observer:
 
     def read_file(self, node, selector, name, timeout=20):
         start = self.cluster.get_time()
-        status, body, headers = send_request(node.http_port, f"/v1/models/{selector}/{name}", timeout)
+        status, body, headers = self.cluster.send_read(node, f"{self.path_prefix}/{selector}/{name}", timeout)
         digest, fields = compute_hash(body), {}
         if status == 200 and name == "signed_record":
             digest = compute_hash(parse_message(body)[1][0])
@@ -218,7 +227,7 @@ class Observer:
     def record_content(self, number, name, body, digest):
         if name == "weights" and digest not in self.seen_weights:
             self.seen_weights.add(digest)
-            values = parse_tensor(body, "f")[: SLOT_COUNT * ROUND_WINDOW]
+            values = parse_tensor(body, "f")[: self.cluster.slot_count * ROUND_WINDOW]
             self.cluster.record("weights", sha=digest, values=[round(value, 2) for value in values])
         elif name == "signed_record":
             self.record_files[number] = parse_record_files(parse_message(body)[1][0])
@@ -271,8 +280,8 @@ class Observer:
             ("latest", "GET", {"Range": f"bytes={first}-", "If-Range": etag}, (206, body[first:])),
             ("latest", "GET", {"Range": f"bytes={first}-"}, (200, body)),
         ):
-            status, content, response_headers = send_request(
-                node.http_port, f"/v1/models/{selector}/weights", 20, method, headers
+            status, content, response_headers = self.cluster.send_read(
+                node, f"{self.path_prefix}/{selector}/weights", 20, method, headers
             )
             if selector == "latest" and response_headers.get("ETag") != etag:
                 is_expected = status == 200 and response_headers.get("ETag") == f'"{compute_hash(content)}"'
@@ -389,18 +398,19 @@ class Observer:
             with closing(sqlite3.connect(f"file:{data}/ledger.db?mode=ro", uri=True, timeout=0.2)) as database:
                 rows = database.execute(
                     "SELECT id, round, origin, cost, total_spent, payload_sha256, receipt IS NOT NULL,"
-                    " training, recorded_at FROM releases ORDER BY id DESC LIMIT 40"
+                    " training, recorded_at, header FROM releases ORDER BY id DESC LIMIT 40"
                 ).fetchall()
                 doubts = database.execute(
                     "SELECT id, first_round, last_round, max_total, resolution FROM doubts ORDER BY id"
                 ).fetchall()
         except sqlite3.Error:
             return False
+        rows = [(*row[:-1], parse_task_id(row[-1])) for row in rows]
         self.unresolved_doubts[site] = doubts[-1] if doubts and not doubts[-1][4] else None
         for kind, keys, table in (
             (
                 "ledger",
-                ("id", "round", "origin", "cost", "total", "payload", "receipt", "training", "recorded_at"),
+                ("id", "round", "origin", "cost", "total", "payload", "receipt", "training", "recorded_at", "task"),
                 rows[::-1],
             ),
             ("doubt", ("id", "first_round", "last_round", "max_total", "resolution"), doubts),
@@ -430,7 +440,7 @@ class Observer:
                     content = (node.data / "payloads" / name).read_bytes()
                     self.seen_files.add((group, name))
                     description = compute_hash(content) == name[:64] and describe_payload(
-                        content, self.cluster.dimension
+                        content, set(self.dimensions)
                     )
                     if not description:
                         continue

@@ -3,6 +3,11 @@
 import datetime
 import re
 
+from reader_checks import list_reader_errors
+from task_checks import list_task_errors
+
+from cluster import compute_slot_count
+
 
 def list_planted_errors(history):
     """Yields (check's name, rule, changes). A change is (event, fields): it replaces the event, or adds one with a new "kind"."""
@@ -18,7 +23,7 @@ def list_planted_errors(history):
 
     def shift_weight(round_number, amount):
         values = list(weights["values"])
-        values[round_number % 128 * 32] += amount
+        values[round_number % 128 * compute_slot_count(len(history.setup["sites"]))] += amount
         return weights, {"values": values}
 
     version = min(
@@ -132,6 +137,8 @@ def list_planted_errors(history):
         "check_spend": [
             ("P3 unmasked_payload", (payload, {"spread": 0.0})),
             ("P3 small_summary", (payload, {"group": "national"})),
+            ("P2 site_twice_in_summary", (payload, {"sites": history.setup["sites"] * 2})),
+            ("P3 small_region_in_combination", (payload, {"sites": history.setup["sites"][:17]})),
             ("P4 sent_before_ledger", (payload, {"sha": "other"})),
             ("S1 sent_before_reservation", (payload, {"header_holders": []})),
             ("P4 second_release", add_event("ledger", row, payload="other", receipt=1)),
@@ -180,6 +187,11 @@ def list_planted_errors(history):
             )
         ],
     }
+    if history.setup["main_share"] < 1:  # A task's exhausted share stops no other task.
+        errors["check_rounds"] = [entry for entry in errors["check_rounds"] if entry[0] != "C11 opened_after_budget_end"]
+        errors |= list_task_errors(history, add_event)
+    if history["token_read"]:
+        errors |= list_reader_errors(history, add_event)
     for check_name, entries in errors.items():
         for rule, *changes in entries:
             yield check_name, rule, changes

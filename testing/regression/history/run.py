@@ -15,12 +15,15 @@ import tempfile
 import traceback
 from pathlib import Path
 
+import combination_scenarios  # noqa: F401  (registers its scenario)
 import faults
 import grant_scenarios  # noqa: F401  (registers its scenario)
 import quorum_scenarios  # noqa: F401  (registers its scenarios)
+import reader_scenarios  # noqa: F401  (registers its scenario)
 import roster_scenarios  # noqa: F401  (registers its scenarios)
 import scenarios
 import standby_scenarios  # noqa: F401  (registers its scenarios)
+import task_scenarios  # noqa: F401  (registers its scenario)
 from observe import Observer
 
 from cluster import Cluster
@@ -57,6 +60,7 @@ def record_final_state(cluster, observer):
         cluster.root_key,
         "--url",
         f"http://127.0.0.1:{national[0].http_port}",
+        *(["--token-file", "observer.token"] if cluster.token else []),
     )
     cluster.record(
         "note",
