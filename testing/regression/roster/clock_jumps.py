@@ -40,9 +40,8 @@ def check_clocks(federation: Federation, is_control: bool) -> tuple[bool, str]:
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
         "FAKETIME_FORCE_MONOTONIC_FIX": "0",
     }
+    federation.environments[SITE_ID] = {"FAKETIME_TIMESTAMP_FILE": str(site_clock)}
     federation.start_nodes(separate_site_ids=[SITE_ID])
-    os.environ["FAKETIME_TIMESTAMP_FILE"] = str(site_clock)
-    federation.start_process(SITE_ID)
     require_condition(federation.wait_for_versions(timeout_s=180, site_count=9), "no version before the jump")
     set_offset(shared_clock, 1100)
     for day_count in (1100, 1020, 1180):
