@@ -3,6 +3,8 @@ package org.nareva.config;
 import java.util.List;
 import java.util.Locale;
 import org.nareva.model.analysis.Analysis;
+import org.nareva.model.heldout.EvaluationRequest;
+import org.nareva.model.heldout.ModelEvaluation;
 import org.nareva.model.statistics.CohortQuery;
 import tools.jackson.databind.JsonNode;
 
@@ -30,7 +32,12 @@ public enum TaskKind {
     return switch (this) {
       case TRAINING -> throw new ConfigException("a training task has no analysis");
       case STATISTICS -> CohortQuery.parse(parameters, settings.unit() == PrivacyUnit.PATIENT);
-      case EVALUATION -> throw new ConfigException("this release has no evaluation");
+      case EVALUATION -> {
+        ConfigException.require(
+            settings.unit() == PrivacyUnit.PATIENT && settings.optimizer() == Optimizer.AVERAGING,
+            "an evaluation needs privacy.unit \"patient\" and the optimizer \"averaging\"");
+        yield new ModelEvaluation(EvaluationRequest.parse(parameters), settings.records());
+      }
     };
   }
 

@@ -44,6 +44,7 @@ import org.nareva.site.storage.PlatformTask;
 import org.nareva.site.storage.SiteStorage;
 import org.nareva.site.storage.StorageMonitor;
 import org.nareva.site.training.CommandTrainer;
+import org.nareva.site.training.ModelEvaluator;
 import org.nareva.site.training.StreamingTrainer;
 import org.nareva.site.training.TrainerRetrial;
 import org.nareva.site.training.Training;
@@ -197,7 +198,7 @@ public final class SiteNode implements AutoCloseable {
     return switch (config.getRoster().getTaskKind()) {
       case TRAINING -> createModelTrainer(config, store);
       case STATISTICS -> StatisticsTrainer.load(config, store);
-      case EVALUATION -> throw new ConfigException("this release has no evaluation");
+      case EVALUATION -> new ModelEvaluator(config, store);
     };
   }
 
