@@ -71,6 +71,15 @@ Each round had 16 to 21 additions. The regions' CPU time did not rise, since an 
 | National CPU, s | 641 | 368 |
 | Round, s | 21.6, 30.1, 20.7 | 19.8, 13.1, 20.7 |
 
+## Faults
+
+`CombinationScheduleTest` runs the planner and the transitions under failovers, lost replies and late commits. It fails without the guard. `many-regions.json` passed once.
+
+One further run had 14 regions of 3 replicas, national links of 6 Mbit/s, and every regional leader killed in round 2 and paused in round 3. Both rounds had every site, and no promise broke. But the run failed its expectation in round 4:
+
+- It lacked one region, whose standbys had delivered rounds 2 and 3. Its own group ended both as "moved to another group", counted them as wasted, and then failed its trial upload. That count does not depend on combinations, and is not fixed.
+- It took 325 s, because the trigger of a `corrupt` fault held the national leader for 300 s. The cause of that wait was not established.
+
 ## Round 3 measured the benchmark
 
 That round kills the national leader at its 150th acceptance, and the failover seemed to take 6 s. It took 0.55. The leader's log had one acceptance every 40 ms, even within one combination.
