@@ -13,6 +13,7 @@ import org.nareva.cli.doctor.DoctorCommand;
 import org.nareva.cli.enrolment.EnrolCommand;
 import org.nareva.cli.enrolment.InitCommand;
 import org.nareva.cli.enrolment.RosterCommand;
+import org.nareva.cli.evaluate.EvaluationCommand;
 import org.nareva.cli.ledger.LedgerCommand;
 import org.nareva.cli.ledger.PrivacyCommand;
 import org.nareva.cli.model.ModelCommand;
@@ -21,6 +22,7 @@ import org.nareva.cli.node.KeyHolderCommand;
 import org.nareva.cli.node.SiteCommand;
 import org.nareva.cli.node.UpCommand;
 import org.nareva.cli.operator.ControlCommand;
+import org.nareva.cli.operator.ReaderCommand;
 import org.nareva.cli.operator.ReseedCommand;
 import org.nareva.cli.operator.StatusCommand;
 import org.nareva.cli.records.RecordsCommand;
@@ -52,6 +54,7 @@ import picocli.CommandLine.ParameterException;
       SimulateCommand.class,
       EnrolCommand.class,
       RosterCommand.class,
+      ReaderCommand.class,
       DoctorCommand.class,
       UpCommand.class,
       SiteCommand.class,
@@ -61,6 +64,7 @@ import picocli.CommandLine.ParameterException;
       RecordsCommand.class,
       TaskCommand.class,
       QueryCommand.class,
+      EvaluationCommand.class,
       ModelCommand.class,
       PrivacyCommand.class,
       LedgerCommand.class,

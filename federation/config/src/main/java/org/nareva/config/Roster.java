@@ -19,6 +19,7 @@ import java.util.TreeSet;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.analysis.Analysis;
+import org.nareva.model.heldout.ModelEvaluation;
 import org.nareva.privacy.SizeClasses;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Revocation;
@@ -83,6 +84,7 @@ public final class Roster {
   private final Map<String, List<String>> hostIdsByRegion;
   private final List<Member> sites;
   private final List<Member> keyHolders;
+  private final List<Member> operators;
   private final double totalWeight;
   private final SizeClasses sizeClasses;
 
@@ -128,6 +130,7 @@ public final class Roster {
     }
     sites = members.stream().filter(member -> member.role() == Role.SITE).toList();
     keyHolders = members.stream().filter(member -> member.role() == Role.KEY_HOLDER).toList();
+    operators = members.stream().filter(member -> member.role() == Role.OPERATOR).toList();
     sitesByRegion = indexByGroup(sites);
     replicasByGroup =
         indexByGroup(members.stream().filter(member -> member.role().isAggregator()).toList());
@@ -174,6 +177,7 @@ public final class Roster {
     hostIdsByRegion = base.hostIdsByRegion;
     sites = base.sites;
     keyHolders = base.keyHolders;
+    operators = base.operators;
     totalWeight = base.totalWeight;
     sizeClasses = base.sizeClasses;
   }
@@ -211,6 +215,20 @@ public final class Roster {
    */
   public Optional<Analysis> findAnalysis() {
     return analysis.get();
+  }
+
+  /** As {@link #findAnalysis}, if the selected task is an evaluation. */
+  public Optional<ModelEvaluation> findEvaluation() {
+    return getTaskKind() == TaskKind.EVALUATION
+        ? findAnalysis().map(ModelEvaluation.class::cast)
+        : Optional.empty();
+  }
+
+  /** Returns how many values the sites download. Only an evaluation's are not the dimension. */
+  public int countModelValues() {
+    return findEvaluation()
+        .map(evaluation -> evaluation.getRequest().countValues())
+        .orElse(settings.dimension());
   }
 
   private Optional<Analysis> parseAnalysis() {
@@ -252,6 +270,7 @@ public final class Roster {
           settings.dimension(),
           limit);
       requireRosterPatientId();
+      findEvaluation().ifPresent(this::requireModelSizes);
       findAnalysis().ifPresent(this::requireNoPatientId);
       settings.requireCalibration(sizeClasses);
       return Optional.empty();
@@ -272,6 +291,14 @@ public final class Roster {
         "the task's records.patient_id is \"%s\", but the roster's is %s",
         String.valueOf(own.patientId()),
         expected == null ? "not set" : "\"" + expected + "\"");
+  }
+
+  private void requireModelSizes(ModelEvaluation evaluation) {
+    int limit = base.settings.getMaxTaskDimension();
+    ConfigException.require(
+        evaluation.getRequest().models().stream().allMatch(model -> model.valueCount() <= limit),
+        "an evaluated model may have at most %d values",
+        limit);
   }
 
   private void requireNoPatientId(Analysis parameters) {
@@ -577,6 +604,10 @@ public final class Roster {
   /** Returns an empty list for an unknown group. */
   public List<Member> getReplicas(String groupId) {
     return replicasByGroup.getOrDefault(groupId, List.of());
+  }
+
+  List<Member> getOperators() {
+    return operators;
   }
 
   public List<Member> getKeyHolders() {

@@ -8,13 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.nareva.cli.common.ClientOptions;
 import org.nareva.cli.common.Publications;
 import org.nareva.cli.common.TaskOptions;
+import org.nareva.cli.evaluate.ApprovalCheck;
 import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.client.RosterWatcher;
@@ -23,16 +23,13 @@ import org.nareva.derivation.ModelDescriptions;
 import org.nareva.documents.Versions;
 import org.nareva.model.ModelDescription.Privacy;
 import org.nareva.model.ModelFile;
-import org.nareva.model.evaluation.PrivateEvaluation;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.PublishRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Version;
-import org.nareva.records.RecordSchema;
 import org.nareva.storage.BlobId;
-import org.nareva.tensors.FloatTensors;
 import org.nareva.tensors.TensorFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -182,28 +179,13 @@ abstract class PublishCommand implements Callable<Integer> {
     boolean acceptsMiscalibration;
 
     private void checkCalibration(NodeConfig config) throws IOException, InterruptedException {
-      RecordSchema records = config.getRoster().getSettings().records();
-      Optional<PrivateEvaluation> evaluation = Optional.empty();
-      if (records != null && records.evaluation() != null) {
-        FloatTensors model =
-            ModelDownload.readBuiltIn(
-                config,
-                target ->
-                    ModelDownload.saveWeights(
-                        config, OptionalLong.of(versionNumber), target, options.getTimeout()));
-        evaluation = PrivateEvaluation.find(model.metadata());
-      }
-      Optional<String> problem = evaluation.flatMap(PrivateEvaluation::findMiscalibration);
-      if (problem.isPresent() && !acceptsMiscalibration) {
+      ApprovalCheck check = ApprovalCheck.run(config, options, versionNumber);
+      if (!check.listMiscalibrations().isEmpty() && !acceptsMiscalibration) {
         throw new IllegalArgumentException(
             "the evaluation of version %d shows miscalibration: %s; approve another version, or pass --accept-miscalibration"
-                .formatted(versionNumber, problem.get()));
+                .formatted(versionNumber, String.join("; ", check.listMiscalibrations())));
       }
-      if (evaluation.map(found -> found.groups().getFirst().observedRate()).isEmpty()) {
-        spec.commandLine()
-            .getErr()
-            .printf("No evaluation has measured the calibration of version %d.%n", versionNumber);
-      }
+      check.printWarnings(spec.commandLine().getErr(), versionNumber);
     }
 
     @Override

@@ -15,6 +15,7 @@ import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.client.status.FederationStatus;
 import org.nareva.client.status.SiteStatus;
+import org.nareva.config.Optimizer;
 import org.nareva.config.Roster;
 import org.nareva.config.Task;
 import org.nareva.documents.Versions;
@@ -70,7 +71,8 @@ record DashboardJson(
         .put("finished", status.finishCause() != null)
         .put(
             "has_evaluation",
-            roster.getSettings().records() != null
+            roster.getSettings().optimizer() == Optimizer.NEWTON
+                && roster.getSettings().records() != null
                 && roster.getSettings().records().evaluation() != null)
         .put("validation_problem", scores.problem());
     addLatestVersion(json);
