@@ -101,6 +101,7 @@ The tables list the key decisions. The other entries in each directory are mostl
 | Decision | Superseded by |
 | --- | --- |
 | [Metrics and the dashboard's history](operations/operations.md), and [a dashboard that says what is wrong](operations/dashboard.md) | |
+| [A Debian package, an image and a chart](operations/packages.md) | |
 
 ## [performance/](performance)
 
