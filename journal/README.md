@@ -115,6 +115,7 @@ The tables list the key decisions. The other entries in each directory are mostl
 | [A region's CPU time](performance/regional-cost.md), and [its sum for any model size](performance/regional-sum.md) | |
 | [Relaying payloads among replicas](performance/payload-relay.md) | [The data path](performance/data-path.md) |
 | [Silence under overload](performance/overload.md) | Its polls and margins: [the control path on events](performance/control-path.md) |
+| [The disk, and the messages of waiting sites](performance/waiting-sites.md) | |
 | [The national total by segments](performance/national-total.md), and [from the seal to a reader](performance/seal-to-reader.md) | |
 | [300 regions](performance/three-hundred-regions.md), and [national ingress by ranges](performance/national-ingress.md), which was not built | [Combined summaries](performance/combined-summaries.md) |
 | [The JIT compiler corrupted the heap](performance/jit-heap-corruption.md) | |

@@ -242,7 +242,7 @@ These are single runs, and only the first had the 60 s period. [docs/performance
 | Changes of a copy target | | 221, 210, 228 | 117, 144, 147 |
 
 Both requirements are missed. The prediction from appends did not end the changes of a copy target, and no gain of its own is shown.
-Round 2 is the slower one although its code is compiled: its median release comes after 8 s, but its last after 32 to 37 s, against 20 to 22 s in round 1. The cause is unknown.
+Round 2 is the slower one although its code is compiled: its median release comes after 8 s, but its last after 32 to 37 s, against 20 to 22 s in round 1. The cause was unknown; [later runs](waiting-sites.md) point to the disk.
 Sites prepare round 1's noise at start-up, and round 2 overwrites recycled files; neither was tested as the cause. In the third run's round 2, two regions without a fault moved to a standby and back.
 
 `region.json` cost 110 ms for a contribution in one run of `a82b7787`, at a load average of about 20. **The required 90 ms is not shown.**
