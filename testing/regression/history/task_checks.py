@@ -95,7 +95,11 @@ def list_result_errors(result, sites, listed_sites):
         yield f"site_count is {result['site_count']}, expected {len(listed_sites)}"
     if result["kind"] == "evaluation":
         labels = [label for rows in records.values() for label, _ in rows]
-        EVALUATION
+        count, rate = (next(row for row in result["rows"] if row["statistic"] == name) for name in ("records", "observed_rate"))
+        # The rate's own interval is mostly sampling error, so its tolerance comes from the count's.
+        tolerance = HALF_WIDTH_FACTOR * (count["upper"] - count["lower"]) / 2
+        if abs(count["estimate"] - len(labels)) > tolerance or abs(rate["estimate"] * len(labels) - sum(labels)) > 3 * tolerance:
+            yield f"{count} and {rate}, expected {sum(labels)} of {len(labels)}"
         return
     if not {row["group"] for row in result["rows"] if row["statistic"] == "count"} >= {f"site = {site}" for site in sites}:
         yield "a site's count is missing"
@@ -132,6 +136,7 @@ def list_task_errors(history, add_event):
     initial = next(version for version in history["version"] if version["task"] == query["task"] and not version["round"])
     read = {"task": query["task"], "start": 10**6, "node": "planted", "selector": "latest", "status": 200}
     listing, stop = history["task_list"][-1], {"task": query["task"], "status": 0, "start": -9, "t": -9}
+    share = next(event["share"] for event in history["task_offered"] if event["task"] == query["task"])
     second_release = add_event("ledger", row, payload="other", receipt=1)
     first_results = {event["task"].split("-")[0]: event["task"] for event in results}
     # A result must differ from the truth if the manifest lists one site in place of another.
@@ -143,7 +148,7 @@ def list_task_errors(history, add_event):
     return {
         "check_task_spend": [
             ("T1 paid_without_rule", add_event("rule_missing", site=row["site"], prefix="query")),
-            ("T2 share_exceeded", add_event("ledger", row, payload="other", receipt=1, cost=row["cost"] // 100)),
+            ("T2 share_exceeded", add_event("ledger", row, payload="other", receipt=1, cost=1.001 * share * CAP - row["cost"])),
             ("T3 one_round_task_paid_twice", second_release),
             ("T4 stopped_task_opened", add_event("task_changed", stop, action="close")),
             ("T5 cap_overcommitted", add_event("task_list", start=-99, tasks=[{**listing["tasks"][0], "committed_share": 1.001}])),

@@ -111,6 +111,7 @@ def operate_tasks(cluster, rng, end):
         elif action == "close" and task != "main":
             change_task(cluster, task, "close")
         addition.join(15)
+        time.sleep(rng.uniform(10, 25))  # Otherwise every round is the first of a new task.
 
 
 def read_task(cluster):
