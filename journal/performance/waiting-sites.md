@@ -4,7 +4,7 @@
 
 Round 2 of `main.json` had taken 40 to 48 s against 31 s for round 1, with no known cause. Round 1 of `overload.json` had taken 51 to 83 s, against a required 30.
 
-**Method.** Each figure is one run of `bin/nareva bench` on an otherwise idle virtual machine with 32 AMD EPYC cores, AVX2 and ext4. Five such machines were used. A script sampled `/proc/stat`, `/proc/diskstats` and
+**Method.** Each figure is one run of `bin/nareva bench` on an otherwise idle virtual machine with 32 AMD EPYC cores, AVX2 and ext4. Six such machines were used. A script sampled `/proc/stat`, `/proc/diskstats` and
 each thread's CPU time. Counts come from temporary print statements, whose cost is included. `overload.json` ran its first 2 rounds with `-XX:ActiveProcessorCount=14`, and was pinned to 14 cores as round 1 opened.
 
 ## The slow round is the disk
@@ -80,3 +80,6 @@ The rule that moves a region is unchanged, so a heavier overload can still move 
 ## Other figures of `2e6bc7c4`
 
 One run each on E, with 144 s of steal time in 109 s: `tenth.json` took 6.8, 7.4, 7.5 and 7.6 s. `region.json` cost its region 160 ms for a receipt, and a site 210 ms for a release, so neither requirement is shown.
+
+On a sixth machine, with 166 to 403 s of steal time in each run, `c4378933` and `9c6543c1` ran `region.json` alternately. A region took 139, 125 and 130 ms against 126, 131 and 121, and a site 207, 179 and 191 against 181, 191 and 177.
+So these changes show no effect without an overload, and the required 90 and 120 ms are missed.
