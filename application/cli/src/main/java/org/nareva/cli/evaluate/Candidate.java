@@ -88,7 +88,11 @@ record Candidate(Path file, EvaluationRequest.Model model, double heldOutFractio
         requireShareable(file, model, isBuiltIn ? records : described);
       }
       String digest = ModelBundle.computeDigest(model);
-      EvaluationSettings heldOut = task.records() == null ? null : task.records().evaluation();
+      double heldOutFraction = getHeldOutFraction(task.records());
+      if (described != null && described.evaluation() != null) {
+        // A file can be another task's version.
+        heldOutFraction = Math.min(heldOutFraction, getHeldOutFraction(described));
+      }
       return new Candidate(
           file,
           new EvaluationRequest.Model(
@@ -98,8 +102,12 @@ record Candidate(Path file, EvaluationRequest.Model model, double heldOutFractio
               isBuiltIn && records != null
                   ? records.selectFeatures(List.of(records), EvaluationSettings.DEFAULT)
                   : null),
-          heldOut == null ? 0 : heldOut.heldOutFraction());
+          heldOutFraction);
     }
+  }
+
+  private static double getHeldOutFraction(@Nullable RecordSchema records) {
+    return records == null || records.evaluation() == null ? 0 : records.evaluation().heldOutFraction();
   }
 
   /** Every site and reader can download an evaluated file, as it can a published one. */

@@ -1,5 +1,7 @@
 package org.nareva.cli.evaluate;
 
+import org.nareva.tensors.TensorInfo;
+import org.nareva.model.evaluation.PrivateEvaluation;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -180,19 +182,23 @@ public final class EvaluationCommand implements Callable<Integer> {
     long recordCount = 0;
     for (Candidate candidate : candidates.reversed()) {
       RecordSchema trained = candidate.model().records();
-      Optional<FeatureEncoding.Totals> totals =
-          FeatureEncoding.findTotals(TensorFile.readInfo(candidate.file()));
+      TensorInfo info = TensorFile.readInfo(candidate.file());
+      Optional<FeatureEncoding.Totals> totals = FeatureEncoding.findTotals(info);
       if (trained != null && totals.isPresent()) {
-        // This omits at most an eighth of the records, whatever the patients' sizes.
-        limit =
-            Math.clamp(2.0 * totals.get().patientSize() - 1, 1, EvaluationRequest.MAX_RECORD_LIMIT);
+        limit = EvaluationRequest.selectRecordLimit(totals.get().patientSize());
         recordCount =
             Math.round(
                 totals.get().rowCount()
                     * evaluation.heldOutFraction()
                     / (1 - candidate.heldOutFraction()));
         if (trained.hasSameLabel(records)) {
-          rate = totals.get().baseRate();
+          // The totals weigh patients equally, and frequent ones can have a far higher rate.
+          rate =
+              PrivateEvaluation.find(info.metadata())
+                  .map(found -> found.groups().getFirst().observedRate())
+                  .filter(observed -> observed.value() > 0 && observed.value() < 1)
+                  .map(PrivateEvaluation.Estimate::value)
+                  .orElse(totals.get().baseRate());
         }
       }
     }

@@ -24,7 +24,10 @@ public record EvaluationRequest(
     double outcomeRate,
     long expectedRecordCount,
     boolean includesTrainingPatients) {
-  public static final int MAX_RECORD_LIMIT = 1000;
+  /** Of the record limit, for each further record of the average record's patient. */
+  static final double LIMIT_PER_RECORD = 1.5;
+
+  private static final int MAX_RECORD_LIMIT = 1000;
 
   static final JsonMapper JSON =
       JsonMapper.builder()
@@ -67,6 +70,14 @@ public record EvaluationRequest(
       throw new IllegalArgumentException(
           "the expected record count must be 0 or more, not " + expectedRecordCount);
     }
+  }
+
+  /**
+   * Returns a limit that omits at most about an eighth of the records, unless a patient's scores are
+   * equal. {@code patientSize} is the mean, over records, of their patient's record count.
+   */
+  public static double selectRecordLimit(double patientSize) {
+    return Math.clamp(1 + LIMIT_PER_RECORD * (patientSize - 1), 1, MAX_RECORD_LIMIT);
   }
 
   /** Throws IllegalArgumentException if {@code parameters} are invalid. */

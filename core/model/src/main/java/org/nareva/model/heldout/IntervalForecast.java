@@ -67,8 +67,7 @@ final class IntervalForecast {
     double rate = layout.outcomeRate();
     double meanLogit =
         Math.log(rate / (1 - rate)) + SCORE_DEVIATION * SCORE_DEVIATION * (isPositive ? 0.5 : -0.5);
-    // A limit of k suits records whose patients have (k + 1) / 2 on average.
-    double meanSize = (layout.recordLimit() + 1) / 2;
+    double meanSize = 1 + (layout.recordLimit() - 1) / EvaluationRequest.LIMIT_PER_RECORD;
     var sum = new ScoreSum(layout);
     int recordCount = 0;
     while (recordCount < MIN_SAMPLE_SIZE) {

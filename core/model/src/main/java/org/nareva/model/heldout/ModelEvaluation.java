@@ -2,6 +2,9 @@ package org.nareva.model.heldout;
 
 import static org.nareva.model.heldout.EvaluationResult.qualifyName;
 
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +22,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** An evaluation on request. Immutable. */
 public final class ModelEvaluation implements Analysis {
+  private static final int DIGIT_COUNT = 4;
+
   /** A smaller omitted fraction gets no note. */
   private static final double MIN_NOTED_FRACTION = 0.1;
 
@@ -95,7 +100,7 @@ public final class ModelEvaluation implements Analysis {
   }
 
   private List<Statistic> listStatistics() {
-    double max = Float.MAX_VALUE;
+    double max = 1e30;
     List<Statistic> statistics = new ArrayList<>();
     statistics.add(
         new Statistic(
@@ -144,9 +149,15 @@ public final class ModelEvaluation implements Analysis {
     return new Row(
         statistic.name(),
         name,
-        (float) Math.clamp(value, statistic.min(), statistic.max()),
-        (float) Math.clamp(value - estimate.margin(), statistic.min(), statistic.max()),
-        (float) Math.clamp(value + estimate.margin(), statistic.min(), statistic.max()));
+        roundValue(value, statistic, RoundingMode.HALF_EVEN),
+        roundValue(value - estimate.margin(), statistic, RoundingMode.FLOOR),
+        roundValue(value + estimate.margin(), statistic, RoundingMode.CEILING));
+  }
+
+  private static float roundValue(double value, Statistic statistic, RoundingMode mode) {
+    return new BigDecimal(Math.clamp(value, statistic.min(), statistic.max()))
+        .round(new MathContext(DIGIT_COUNT, mode))
+        .floatValue();
   }
 
   private List<String> listNotes(GroupEstimator all) {
