@@ -29,6 +29,30 @@ A limit of 3 omits about 4% of Diabetes 130's positive records, which lowers the
 
 Limits of 2, 4 and 5 gave ±0.043, 0.039 and 0.046 under the first treatment. The bias is added in quadrature, which keeps 95% for any bias up to the estimate. Its factor of 0.8 was chosen on this data set.
 
+## Results at `9fabda8b`
+
+Each row is 200 samples of 24,000 records of Diabetes 130, drawn by patient, with 10 draws of the noise each and a limit of 3. The true values are those of all its records, and a program outside the repository drew them. The method's constants were chosen on this data set.
+
+| Request | AUC | Coverage | Margins over 0.04 | Slope | Difference |
+| --- | --- | --- | --- | --- | --- |
+| One model | ±0.033 | 96.0% | 1 of 2,000 | ±0.21, 97.0% | |
+| Two models | ±0.036 | 95.1% | 4% | ±0.24, 96.5% | ±0.033, 97.8% |
+| One model and a subgroup column | **±0.041** | 95.4% | 71% | ±0.27, 96.2% | |
+
+`GroupEstimatorTest` has 11 generated populations, with 200 trials a case. The AUC covered 91.5 to 100%, where one binomial deviation is 1.5 points. A rate of 1% gave ±0.09, and patients with 24 records under a limit of 3 gave ±0.17.
+
+These runs of `nareva up` had 12 sites, 24,330 held-out records, a share of 0.1 at epsilon 3, and default options. The exact values are from the same records.
+
+| Request | AUC | Exact |
+| --- | --- | --- |
+| The built-in model | 0.632 ± 0.031 | 0.651 |
+| The same as a file, against an earlier version | 0.660 ± 0.036 and 0.641 ± 0.037; difference 0.019 ± 0.037 | 0.651 and 0.632 |
+| The same by gender | 0.651 ± 0.037 overall | 0.651 |
+| The PyTorch example's transformer after 5 rounds, in the sandbox | 0.567 ± 0.038 | 0.582 |
+| The same against the built-in file | **0.543 ± 0.038, a miss**, and 0.626 ± 0.036; difference -0.083 ± 0.040 | 0.582 and 0.651 |
+
+An earlier run gave ±0.039 against a forecast of ±0.049. It took the outcome's rate from statistics that weigh patients equally, and had a higher default limit.
+
 ## Wrong guesses
 
 - The slope's interval covered 88 to 93% while far bins kept their weight. Tapering it to 0 raised that to 94 to 97%, and narrowed the interval from ±0.29 to ±0.20.

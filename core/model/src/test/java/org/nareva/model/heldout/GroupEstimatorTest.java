@@ -23,7 +23,7 @@ import org.nareva.model.heldout.Population.Row;
 /**
  * Each trial draws 24,000 records, as clusters of patients from a larger pool, and adds noise. The
  * true values are the pool's, from the exact code of {@code model evaluate}. The output has each
- * coverage and margin; {@code -Dnareva.test.scale=10} gives the figures of the journal.
+ * coverage and margin; {@code -Dnareva.test.scale=10} runs ten times the trials.
  */
 class GroupEstimatorTest {
   private static final int SCALE = Integer.getInteger("nareva.test.scale", 1);
