@@ -107,7 +107,9 @@ record Candidate(Path file, EvaluationRequest.Model model, double heldOutFractio
   }
 
   private static double getHeldOutFraction(@Nullable RecordSchema records) {
-    return records == null || records.evaluation() == null ? 0 : records.evaluation().heldOutFraction();
+    return records == null || records.evaluation() == null
+        ? 0
+        : records.evaluation().heldOutFraction();
   }
 
   /** Every site and reader can download an evaluated file, as it can a published one. */

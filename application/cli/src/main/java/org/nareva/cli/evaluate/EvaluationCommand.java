@@ -1,7 +1,5 @@
 package org.nareva.cli.evaluate;
 
-import org.nareva.tensors.TensorInfo;
-import org.nareva.model.evaluation.PrivateEvaluation;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -24,6 +22,7 @@ import org.nareva.config.NodeConfig;
 import org.nareva.config.PrivacyUnit;
 import org.nareva.config.Settings;
 import org.nareva.config.TaskKind;
+import org.nareva.model.evaluation.PrivateEvaluation;
 import org.nareva.model.heldout.EvaluationRequest;
 import org.nareva.model.heldout.ModelBundle;
 import org.nareva.model.heldout.ModelEvaluation;
@@ -32,6 +31,7 @@ import org.nareva.records.EvaluationSettings;
 import org.nareva.records.RecordSchema;
 import org.nareva.storage.DurableFiles;
 import org.nareva.tensors.TensorFile;
+import org.nareva.tensors.TensorInfo;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;

@@ -73,8 +73,8 @@ public record EvaluationRequest(
   }
 
   /**
-   * Returns a limit that omits at most about an eighth of the records, unless a patient's scores are
-   * equal. {@code patientSize} is the mean, over records, of their patient's record count.
+   * Returns a limit that omits at most about an eighth of the records, unless a patient's scores
+   * are equal. {@code patientSize} is the mean, over records, of their patient's record count.
    */
   public static double selectRecordLimit(double patientSize) {
     return Math.clamp(1 + LIMIT_PER_RECORD * (patientSize - 1), 1, MAX_RECORD_LIMIT);
