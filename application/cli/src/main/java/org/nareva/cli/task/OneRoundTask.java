@@ -6,17 +6,17 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nareva.cli.common.ClientOptions;
 import org.nareva.cli.common.Output;
 import org.nareva.cli.common.TaskOptions;
-import org.nareva.client.status.Cause;
 import org.nareva.client.status.FederationStatus;
 import org.nareva.client.status.TaskSummary;
 import org.nareva.config.InitialModel;
@@ -140,7 +140,7 @@ public record OneRoundTask(CommandSpec spec, ClientOptions client, OneRoundOptio
   private void awaitResult(NodeConfig operator, String id, double share)
       throws InterruptedException {
     long endNanos = System.nanoTime() + options.getResultTimeout().toNanos();
-    String reportedCause = "";
+    Set<String> reportedCauses = new HashSet<>();
     while (true) {
       FederationStatus status = client.fetchStatus(operator);
       TaskSummary task = findSummary(status, id).orElse(null);
@@ -154,10 +154,9 @@ public record OneRoundTask(CommandSpec spec, ClientOptions client, OneRoundOptio
             "task %s is %s without a result%s"
                 .formatted(id, task.state(), cause.isEmpty() ? "" : ": " + cause));
       }
-      if (!cause.isEmpty() && !cause.equals(reportedCause)) {
-        reportedCause = cause;
+      if (!cause.isEmpty() && reportedCauses.add(cause)) {
         printProgress(
-            "The round was refused, and is retried: %s. A hospital joins with 'nareva task join SITE %s --share %s'."
+            "The round was refused, and is retried: %s. Each site needs every column, and a rule from 'nareva task join SITE %s --share %s'."
                 .formatted(cause, id, Output.formatNumber(share)));
       }
       if (System.nanoTime() - endNanos > 0) {
@@ -183,17 +182,16 @@ public record OneRoundTask(CommandSpec spec, ClientOptions client, OneRoundOptio
         .map(round -> round.refusal() + describeDeclines(status, round.round()));
   }
 
-  /** Counts the sites that declined {@code number}, by cause. */
+  /** Lists the distinct causes for which sites declined round {@code number}. */
   private static String describeDeclines(FederationStatus status, long number) {
     return status.groups().stream()
         .skip(1)
         .flatMap(region -> region.recentRounds().stream())
         .filter(round -> round.round() == number)
         .flatMap(round -> round.refusedChildren().values().stream())
-        .collect(Collectors.groupingBy(Cause::toString, TreeMap::new, Collectors.counting()))
-        .entrySet()
-        .stream()
-        .map(entry -> "; %d sites: %s".formatted(entry.getValue(), entry.getKey()))
+        .map(cause -> "; at sites: " + cause)
+        .distinct()
+        .sorted()
         .collect(Collectors.joining());
   }
 

@@ -85,7 +85,8 @@ class QueryTest {
   }
 
   @Test
-  void hospitalUnitBoundsEachSite(@TempDir Path directory) throws Exception {
+  void mistypedQueryCostsNothingAndTheHospitalUnitBoundsEachSite(@TempDir Path directory)
+      throws Exception {
     try (var federation = new TaskFederation(directory, "hospital", List.of(8), 1)) {
       joinTask(federation.path, "*", "--share=0.9");
       // As after an import from a database, this site's snapshot is not of its configured export.
@@ -99,6 +100,19 @@ class QueryTest {
       federation.nodes.startNode("region-0-site-0");
       assertThat(runQuery(federation, QUERY).err()).contains("max_records is required");
 
+      String mistyped =
+          "max_records = 9\nwhere = { column = 'agee', min = 1 }\nstatistics = { type = 'count' }";
+      assertThat(runQuery(federation, mistyped, "--yes", "--id=mistyped", "--wait=0").err())
+          .contains("has no result yet");
+      federation.nodes.awaitLeaderStatus(status -> status.getRecentRoundsCount() > 0);
+      String problem = "was refused: too few sites";
+      assertThat(runCommand("status", federation.path, "--timeout=120").out()).contains(problem);
+      federation.requireSuccess("task", "close", "mistyped");
+      assertThat(runCommand("status", federation.path, "--timeout=120").out())
+          .doesNotContain(problem);
+      assertThat(runQuery(federation, mistyped, "--id=mistyped").err())
+          .contains("is closed without a result");
+
       CommandResult query =
           runQuery(
               federation,
@@ -109,6 +123,8 @@ class QueryTest {
 
       assertThat(query.status()).as(query.err()).isZero();
       assertCloseTo(query.parseJson().at("/rows/0"), 7 * 500, 250);
+
+      assertThat(federation.listPaidTasks("region-0-site-1")).hasSize(1);
       federation.requireAudit("audit.json");
     }
   }
@@ -126,8 +142,7 @@ class QueryTest {
       Path file = Files.writeString(federation.path.resolveSibling("query.toml"), text);
       return runCommand(
           Stream.concat(
-                  Stream.of("query", federation.path, file, "--timeout=120", "--wait=200"),
-                  Stream.of(arguments))
+                  Stream.of("query", federation.path, file, "--timeout=120"), Stream.of(arguments))
               .toArray());
     } catch (IOException e) {
       throw new AssertionError(e);

@@ -34,7 +34,7 @@ import tools.jackson.databind.node.ObjectNode;
  * one group only, and each statistic has an equal part of its squared norm of at most 1.
  */
 public final class CohortQuery implements Analysis {
-  /** With fewer values, no modulus holds the sums of over 1,000 sites at the finest grid. */
+  /** A shorter release would spread a large site's sum less, and need a coarser, noisier grid. */
   public static final int DIMENSION = (1 << 15) - 1;
 
   private static final int MAX_STATISTIC_COUNT = 16;

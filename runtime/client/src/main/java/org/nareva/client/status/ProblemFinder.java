@@ -27,6 +27,8 @@ import org.nareva.protocol.v1.KeyHolderStatus;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
+import org.nareva.protocol.v1.TaskState;
+import org.nareva.protocol.v1.TaskStatus;
 
 /** Names what is wrong in a federation. Within a severity, a cause precedes its effects. */
 final class ProblemFinder {
@@ -285,7 +287,7 @@ final class ProblemFinder {
             .formatted(Roster.MIN_REGION_SITES));
     addProblem(
         WARNING,
-        listSiteIds(State.LEFT_OUT),
+        listSiteIds(State.LEFT_OUT).filter(_ -> !isLastTaskClosed()),
         "The last round left out",
         "connected site",
         "The list of sites has the reasons.");
@@ -324,7 +326,9 @@ final class ProblemFinder {
           national.getDelayCause(),
           "The national leader's log has the cause.");
     }
-    if (national.getRecentRoundsCount() == 0 || !national.getFinishCause().isEmpty()) {
+    if (national.getRecentRoundsCount() == 0
+        || !national.getFinishCause().isEmpty()
+        || isLastTaskClosed()) {
       return;
     }
     RoundResult last = national.getRecentRoundsList().getLast();
@@ -345,6 +349,15 @@ final class ProblemFinder {
         "Round %d left out".formatted(last.getRound()),
         "region",
         "The list of refusals has the reasons.");
+  }
+
+  /** The last round of a closed task, such as a mistyped query, needs no action. */
+  private boolean isLastTaskClosed() {
+    return national.getRecentRoundsCount() > 0
+        && national.getTasksList().stream()
+            .filter(task -> task.getState() == TaskState.TASK_CLOSED)
+            .map(TaskStatus::getId)
+            .anyMatch(national.getRecentRoundsList().getLast().getTask().getId()::equals);
   }
 
   private void checkFiles() {
