@@ -79,6 +79,8 @@ The tables list the key decisions. The other entries in each directory are mostl
 | [Momentum for the patient unit](models/correlated-features-diverged.md) | [Private Newton steps](models/private-newton.md) |
 | [Frequent patients in the private evaluation](models/evaluation-of-frequent-patients.md) | |
 | [Several tasks within one cap](models/tasks.md) | |
+| [One-round tasks and queries](models/queries.md) | |
+| [Centering a warm start on its model](models/warm-start.md) | |
 | [Evaluation on request](models/evaluation-on-request.md) | |
 
 ## [trainers/](trainers)
