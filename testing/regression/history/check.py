@@ -64,7 +64,11 @@ class History(collections.defaultdict):
 
     def list_sent_payloads(self):
         sent = {entry["payload_sha256"] for version in self["version"] for entry in version.get("contributions", ())}
-        return sent | {row["payload"] for row in self["ledger"] if row["receipt"]} | {event["sha"] for event in self["payload"]}
+        return (
+            sent
+            | {row["payload"] for row in self["ledger"] if row["receipt"]}
+            | {event["sha"] for event in self["payload"]}
+        )
 
     def list_lost_numbers(self):
         return {number for version in self["version"] for number in version.get("lost_versions", ())}
@@ -215,9 +219,7 @@ def check_contents(history):
                     time,
                     f"{label}: floor {manifest['floor']} of {manifest['checked_in']}, {manifest['key_count']} keys",
                 )
-            if {manifest["round"], *manifest["header_rounds"]} != {round_number} or training_hashes.get(
-                parent
-            ) not in (
+            if {manifest["round"], *manifest["header_rounds"]} != {round_number} or training_hashes.get(parent) not in (
                 None,
                 manifest["model_hash"],
             ):
@@ -445,7 +447,9 @@ def check_spend(history):
                 for command in history.list_commands("ledger", f"federation/nodes/{site}", "--accept-max-spend")
             ):
                 yield "P9 charged_without_consent", row["t"], label
-            if (row["origin"], row["task"]) == ("drawn", "main") and row["cost"] * setup["planned_rounds"] > CAP * setup["main_share"] * (1 + 1e-9):
+            if (row["origin"], row["task"]) == ("drawn", "main") and row["cost"] * setup[
+                "planned_rounds"
+            ] > CAP * setup["main_share"] * (1 + 1e-9):
                 yield "S7 cost_exceeds_allowance", row["t"], label
             for outage in history["outage"] if row["origin"] == "drawn" else ():
                 paid_time = datetime.datetime.fromisoformat(row["recorded_at"]).timestamp() - setup["start_wall_time"]

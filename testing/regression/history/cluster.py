@@ -261,7 +261,8 @@ environment = {{ SLOT_COUNT = "{self.slot_count}", ROUND_WINDOW = "{ROUND_WINDOW
         for site in sites:
             rows = enumerate(list_records(self.sites.index(site)))
             (self.work / f"{site}.csv").write_text(
-                "patient,site,label,stay\n" + "".join(f"{row + 1},{site},{label},{stay}\n" for row, (label, stay) in rows)
+                "patient,site,label,stay\n"
+                + "".join(f"{row + 1},{site},{label},{stay}\n" for row, (label, stay) in rows)
             )
         return "[" + ", ".join(f'{{ csv = "{site}.csv" }}' for site in sites) + "]"
 

@@ -23,13 +23,21 @@ ACTIONS = ["kill", "pause", "partition"]
 def limit_rates(cluster):
     """Slows the regions' uploads to the national tier, so that they queue, and their downloads from each other."""
     classes = {"1:2": NATIONAL_RATE, "1:3": REGIONAL_RATE}
-    subprocess.run("tc qdisc add dev lo root handle 1: htb".split(), check=True)
+    subprocess.run(["tc", "qdisc", "add", "dev", "lo", "root", "handle", "1:", "htb"], check=True)
     for class_id, rate in classes.items():
-        subprocess.run(f"tc class add dev lo parent 1: classid {class_id} htb rate {rate} burst 80k quantum 65536".split(), check=True)
+        subprocess.run(
+            f"tc class add dev lo parent 1: classid {class_id} htb rate {rate} burst 80k quantum 65536".split(),
+            check=True,
+        )
     regional = [node for node in cluster.replicas if node.group != "national"]
-    uploads = ", ".join(f"{client.group_id} . {server.api_port}" for client in regional for server in cluster.groups["national"])
+    uploads = ", ".join(
+        f"{client.group_id} . {server.api_port}" for client in regional for server in cluster.groups["national"]
+    )
     downloads = ", ".join(
-        f"{client.group_id} . {server.api_port}" for client in regional for server in regional if client.group != server.group
+        f"{client.group_id} . {server.api_port}"
+        for client in regional
+        for server in regional
+        if client.group != server.group
     )
     rules = f"""
 table inet rates {{
@@ -48,7 +56,8 @@ def find_download_source(cluster, node):
     lines = subprocess.run(["ss", "-Htnp"], capture_output=True, text=True, check=True).stdout.splitlines()
     ports = {int(line.split()[4].rsplit(":", 1)[1]) for line in lines if f"pid={node.process.pid}," in line}
     return next(
-        (peer for peer in cluster.replicas if peer.group not in ("national", node.group) and peer.api_port in ports), None
+        (peer for peer in cluster.replicas if peer.group not in ("national", node.group) and peer.api_port in ports),
+        None,
     )
 
 
@@ -125,7 +134,10 @@ def run_combinations(cluster, rng, end):
         node = leader if target == "national_leader" else pair[target == "added_region"]
         nodes = cluster.groups[node.group] if node is not leader and rng.random() < 0.6 else [node]
         label = f"{action} {target} ({len(nodes)} of {node.group}) when {step}"
-        with faults.lock_nodes(cluster, "interrupt_combination", nodes, label=label), fail_nodes(cluster, rng, nodes, action):
+        with (
+            faults.lock_nodes(cluster, "interrupt_combination", nodes, label=label),
+            fail_nodes(cluster, rng, nodes, action),
+        ):
             if rng.random() < 0.3:  # The nodes return while the round may still be in progress.
                 time.sleep(rng.uniform(2, 8))
             else:

@@ -439,9 +439,7 @@ class Observer:
                         continue
                     content = (node.data / "payloads" / name).read_bytes()
                     self.seen_files.add((group, name))
-                    description = compute_hash(content) == name[:64] and describe_payload(
-                        content, set(self.dimensions)
-                    )
+                    description = compute_hash(content) == name[:64] and describe_payload(content, set(self.dimensions))
                     if not description:
                         continue
                     sites, spread = description

@@ -188,7 +188,9 @@ def list_planted_errors(history):
         ],
     }
     if history.setup["main_share"] < 1:  # A task's exhausted share stops no other task.
-        errors["check_rounds"] = [entry for entry in errors["check_rounds"] if entry[0] != "C11 opened_after_budget_end"]
+        errors["check_rounds"] = [
+            entry for entry in errors["check_rounds"] if entry[0] != "C11 opened_after_budget_end"
+        ]
         errors |= list_task_errors(history, add_event)
     if history["token_read"]:
         errors |= list_reader_errors(history, add_event)

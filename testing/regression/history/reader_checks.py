@@ -10,13 +10,20 @@ def check_readers(history):
     )
     for event in history["token_read"]:
         reader, label = event["reader"], f"{event['node']} {event['reader']} {event['path']}: {event['status']}"
-        if event["status"] not in (0, 401, 503) and (reader not in added or revoked.get(reader, math.inf) < event["start"]):
+        if event["status"] not in (0, 401, 503) and (
+            reader not in added or revoked.get(reader, math.inf) < event["start"]
+        ):
             is_documented = any(
-                (start["node"], start["reader"]) == (event["node"], reader) and start["start"] < event["start"] < start["t"]
+                (start["node"], start["reader"]) == (event["node"], reader)
+                and start["start"] < event["start"] < start["t"]
                 for start in history["isolated_start"]
             )
             yield "limit stored_list_while_isolated" if is_documented else "A1 revoked_reader_served", event["t"], label
-        elif event["status"] == 401 and added.get(reader, math.inf) < event["start"] and event["t"] < started.get(reader, math.inf):
+        elif (
+            event["status"] == 401
+            and added.get(reader, math.inf) < event["start"]
+            and event["t"] < started.get(reader, math.inf)
+        ):
             yield "A2 active_reader_refused", event["t"], label
 
 
@@ -25,7 +32,10 @@ def list_reader_errors(history, add_event):
     read = {**history["token_read"][0], "start": 10**6, "t": 10**6}
     return {
         "check_readers": [
-            ("A1 revoked_reader_served", add_event("token_read", read, reader=history["reader_revoked"][0]["reader"], status=200)),
+            (
+                "A1 revoked_reader_served",
+                add_event("token_read", read, reader=history["reader_revoked"][0]["reader"], status=200),
+            ),
             ("A1 revoked_reader_served", add_event("token_read", read, reader="unknown", status=200)),
             ("A2 active_reader_refused", add_event("token_read", read, reader="observer", status=401)),
         ]

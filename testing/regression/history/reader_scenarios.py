@@ -46,7 +46,9 @@ def replace_disks(cluster, nodes, is_empty):
 def run_revocation(cluster, rng, name, token, variant):
     """Revokes a reader that every replica and every copy of a disk knows as active."""
     group = "national" if variant == "national_group" else rng.choice(cluster.regions)
-    nodes = cluster.groups[group] if variant.endswith("group") else [rng.choice(each) for each in cluster.groups.values()]
+    nodes = (
+        cluster.groups[group] if variant.endswith("group") else [rng.choice(each) for each in cluster.groups.values()]
+    )
     copy_disks(cluster, nodes)
     if variant == "missed":  # Nobody repeats the command, so these replicas must get the change from the others.
         with faults.lock_nodes(cluster, "kill", nodes, blocking=True):

@@ -35,11 +35,16 @@ def check_task_spend(history):
         if plans[task]["planned_rounds"] == 1 and len(rows) > 1:
             yield "T3 one_round_task_paid_twice", time, label
     for task, round_number in {(row["task"], row["round"]) for row in history["ledger"] if row["origin"] == "drawn"}:
-        changes, time = [event for event in history["task_changed"] if event["task"] == task], openings.get(round_number, 0)
+        changes, time = (
+            [event for event in history["task_changed"] if event["task"] == task],
+            openings.get(round_number, 0),
+        )
         for stop in changes:
             # A failed `task resume` may still take effect later.
             is_resumed = stop["action"] == "pause" and any(
-                other["action"] == "resume" and other["start"] < time and (stop["start"] < other["t"] or other["status"])
+                other["action"] == "resume"
+                and other["start"] < time
+                and (stop["start"] < other["t"] or other["status"])
                 for other in changes
             )
             if stop["action"] != "resume" and not stop["status"] and stop["t"] + 1 < time and not is_resumed:
@@ -70,15 +75,21 @@ def check_task_versions(history):
         counts[task] = versions[number]["task_version"] + 1
     by_hash, first_seen = {version["hash"]: version for version in versions.values()}, collections.defaultdict(dict)
     for event in history["read"] + history["task_read"] + history["task_added"]:
-        version = {"task": event["task"], "task_version": 0} if event["kind"] == "task_added" else by_hash.get(event["hash"])
+        version = (
+            {"task": event["task"], "task_version": 0} if event["kind"] == "task_added" else by_hash.get(event["hash"])
+        )
         if version:
             times = first_seen[version["task"]]
             times[version["task_version"]] = min(event["t"], times.get(version["task_version"], math.inf))
     for event in history["task_read"]:
         task, selector, version = event["task"], event["selector"], by_hash.get(event["hash"], {})
         highest = get_highest_seen(((time, number) for number, time in first_seen[task].items()), event["start"])
-        label = f"{event['node']} {task}/{selector} gave {event['status']} {version.get('task_version')} after {highest}"
-        if event["status"] == 200 and (version.get("task") != task or selector not in ("latest", version["task_version"])):
+        label = (
+            f"{event['node']} {task}/{selector} gave {event['status']} {version.get('task_version')} after {highest}"
+        )
+        if event["status"] == 200 and (
+            version.get("task") != task or selector not in ("latest", version["task_version"])
+        ):
             yield "T8 wrong_task_version", event["t"], label
         elif event["status"] == 200 and selector == "latest" and version["task_version"] < highest:
             yield "T9 stale_task_read", event["t"], label
@@ -95,13 +106,20 @@ def list_result_errors(result, sites, listed_sites):
         yield f"site_count is {result['site_count']}, expected {len(listed_sites)}"
     if result["kind"] == "evaluation":
         labels = [label for rows in records.values() for label, _ in rows]
-        count, rate = (next(row for row in result["rows"] if row["statistic"] == name) for name in ("records", "observed_rate"))
+        count, rate = (
+            next(row for row in result["rows"] if row["statistic"] == name) for name in ("records", "observed_rate")
+        )
         # The rate's own interval is mostly sampling error, so its tolerance comes from the count's.
         tolerance = HALF_WIDTH_FACTOR * (count["upper"] - count["lower"]) / 2
-        if abs(count["estimate"] - len(labels)) > tolerance or abs(rate["estimate"] * len(labels) - sum(labels)) > 3 * tolerance:
+        if (
+            abs(count["estimate"] - len(labels)) > tolerance
+            or abs(rate["estimate"] * len(labels) - sum(labels)) > 3 * tolerance
+        ):
             yield f"{count} and {rate}, expected {sum(labels)} of {len(labels)}"
         return
-    if not {row["group"] for row in result["rows"] if row["statistic"] == "count"} >= {f"site = {site}" for site in sites}:
+    if not {row["group"] for row in result["rows"] if row["statistic"] == "count"} >= {
+        f"site = {site}" for site in sites
+    }:
         yield "a site's count is missing"
     for row in result["rows"]:
         stays = [stay for _, stay in records.get(row["group"].removeprefix("site = "), [])]
@@ -133,7 +151,9 @@ def list_task_errors(history, add_event):
     query = next(event for event in results if event["task"].startswith("query"))
     row = next(row for row in reversed(list_paid_releases(history)) if row["task"] == query["task"])
     version = next(version for version in history["version"] if version["task"] == query["task"] and version["round"])
-    initial = next(version for version in history["version"] if version["task"] == query["task"] and not version["round"])
+    initial = next(
+        version for version in history["version"] if version["task"] == query["task"] and not version["round"]
+    )
     read = {"task": query["task"], "start": 10**6, "node": "planted", "selector": "latest", "status": 200}
     listing, stop = history["task_list"][-1], {"task": query["task"], "status": 0, "start": -9, "t": -9}
     share = next(event["share"] for event in history["task_offered"] if event["task"] == query["task"])
@@ -148,10 +168,16 @@ def list_task_errors(history, add_event):
     return {
         "check_task_spend": [
             ("T1 paid_without_rule", add_event("rule_missing", site=row["site"], prefix="query")),
-            ("T2 share_exceeded", add_event("ledger", row, payload="other", receipt=1, cost=1.001 * share * CAP - row["cost"])),
+            (
+                "T2 share_exceeded",
+                add_event("ledger", row, payload="other", receipt=1, cost=1.001 * share * CAP - row["cost"]),
+            ),
             ("T3 one_round_task_paid_twice", second_release),
             ("T4 stopped_task_opened", add_event("task_changed", stop, action="close")),
-            ("T5 cap_overcommitted", add_event("task_list", start=-99, tasks=[{**listing["tasks"][0], "committed_share": 1.001}])),
+            (
+                "T5 cap_overcommitted",
+                add_event("task_list", start=-99, tasks=[{**listing["tasks"][0], "committed_share": 1.001}]),
+            ),
             ("T6 confirmed_change_lost", add_event("task_added", task="other", t=0)),
             ("T6 confirmed_change_lost", add_event("task_changed", stop, task="main", action="close")),
         ],

@@ -34,8 +34,10 @@ def write_rules(cluster):
     for site in cluster.sites:
         with open(cluster.root / "nodes" / site / "policy.toml", "a") as file:
             file.write(f'[tasks."own-*"]\nshare = 1\ntrainer = {trainer}\n')
-            for kind in ["risk", "evaluation"] + ["query"] * (site != cluster.sites[-1]):
-                file.write(f'[tasks."{kind}-*"]\nshare = {SHARES[kind]}\n')
+            file.writelines(
+                f'[tasks."{kind}-*"]\nshare = {SHARES[kind]}\n'
+                for kind in ["risk", "evaluation"] + ["query"] * (site != cluster.sites[-1])
+            )
     cluster.record("rule_missing", site=cluster.sites[-1], prefix="query-")
 
 
@@ -175,6 +177,8 @@ def run_tasks(cluster, rng, end):
     join_threads(operators)
     share = round(0.99 * record_task_list(cluster), 4)
     if share > 0.001:
-        join_threads([start_thread(cluster, add_task, cluster, random.Random(rng.random()), "own", share) for _ in "12"])
+        join_threads(
+            [start_thread(cluster, add_task, cluster, random.Random(rng.random()), "own", share) for _ in "12"]
+        )
     wait_for_progress(cluster, "after the last additions", round_count=14)
     record_task_list(cluster)
