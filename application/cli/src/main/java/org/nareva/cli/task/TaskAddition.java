@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import org.nareva.cli.common.ClientOptions;
 import org.nareva.cli.common.Publications;
 import org.nareva.client.Blobs;
@@ -22,7 +23,9 @@ import org.nareva.config.TaskKind;
 import org.nareva.derivation.ModelDescriptions;
 import org.nareva.documents.Versions;
 import org.nareva.model.ModelFile;
+import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.PublishRequest;
+import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.BlobId;
 import org.nareva.tensors.TensorFile;
@@ -30,6 +33,9 @@ import tools.jackson.databind.JsonNode;
 
 /** Adds a task of any kind to a running federation. */
 public final class TaskAddition {
+  /** The status lists another operator's task only once its version 0 is served. */
+  private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+
   private TaskAddition() {}
 
   /** Returns the roster with the terms of such a task, if they are valid. Sends nothing. */
@@ -47,6 +53,28 @@ public final class TaskAddition {
    * @param parameters a JSON object for the kind
    */
   public static Version addTask(
+      NodeConfig operator,
+      ClientOptions options,
+      TaskFile file,
+      TaskKind kind,
+      JsonNode parameters,
+      PrintWriter progress)
+      throws IOException, InterruptedException {
+    long endNanos =
+        System.nanoTime() + Publications.computeTimeout(operator, options.getTimeout()).toNanos();
+    while (true) {
+      try {
+        return attemptAddition(operator, options, file, kind, parameters, progress);
+      } catch (RefusedException e) {
+        if (e.getReason() != Reason.STALE_TASK_LIST || System.nanoTime() - endNanos > 0) {
+          throw e;
+        }
+        Thread.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  private static Version attemptAddition(
       NodeConfig operator,
       ClientOptions options,
       TaskFile file,
@@ -77,7 +105,8 @@ public final class TaskAddition {
         PublishRequest.newBuilder()
             .setRequestId(ByteString.copyFrom(requestId))
             .setTaskId(file.id())
-            .setTaskDefinition(task.signed());
+            .setTaskDefinition(task.signed())
+            .setKnownTaskCount(plan.status().tasks().size());
     Path canonicalFile = Files.createTempFile("nareva-model", ".safetensors");
     try (var _ = RosterWatcher.start(operator);
         GroupClient client = ClientOptions.openClient(operator)) {

@@ -10,10 +10,14 @@ import static org.nareva.cli.federation.TaskFederation.joinTask;
 import java.io.FileNotFoundException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.cli.CommandResult;
 import org.nareva.client.ModelReader;
 import org.nareva.client.ReadEndpoints;
 import org.nareva.documents.Artifact;
@@ -127,6 +131,31 @@ class TasksTest {
         assertThat(federation.requireAudit(stateName).out())
             .contains("Task march: its versions 0 to 2 are records 17-19.");
       }
+    }
+  }
+
+  @Test
+  void concurrentAdditionsCommitOnlyTheFreeShare(@TempDir Path directory) throws Exception {
+    try (var federation = new TaskFederation(directory, "hospital", List.of(8), 1);
+        var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Path file = federation.writeTask("study", 1, READMISSION);
+      Files.writeString(file, Files.readString(file).replace("share = 0.1", "share = 0.4"));
+      List<Future<CommandResult>> additions = new ArrayList<>();
+      for (String id : List.of("a", "b", "c", "d")) {
+        additions.add(
+            executor.submit(() -> federation.runAsOperator("task", "add", file, "--id=" + id)));
+      }
+      List<CommandResult> results = new ArrayList<>();
+      for (Future<CommandResult> addition : additions) {
+        results.add(addition.get());
+      }
+
+      assertThat(results)
+          .filteredOn(result -> result.status() != 0)
+          .hasSize(2)
+          .allSatisfy(result -> assertThat(result.err()).contains("only 10.00% is free"));
+      assertThat(federation.requireSuccess("task", "list").out())
+          .contains("10.00% of the cap is free");
     }
   }
 

@@ -135,6 +135,7 @@ public final class ModelPublisher {
         Rounds.requireBetweenRounds(state);
         certifier.requireAvailable(state);
         validateApprovedVersion(state, request);
+        validateKnownTaskCount(state, request);
         ByteString previousHash = Hashes.compute(state.getVersionsList().getLast());
         if ((request.hasFile() && file == null)
             || !OperatorApprovals.getPreviousHash(request.getApproval()).equals(previousHash)) {
@@ -206,6 +207,17 @@ public final class ModelPublisher {
           Reason.NOT_FOUND, "the files of version " + number + " were lost in a restore");
     }
     return request;
+  }
+
+  /** The commit names the latest record of {@code state}, so no task can be added in between. */
+  private static void validateKnownTaskCount(GroupState state, PublishRequest request) {
+    int taskCount = Tasks.getIndex(state).listTasks().size();
+    if (request.hasTaskDefinition() && request.getKnownTaskCount() < taskCount) {
+      throw new RefusedException(
+          Reason.STALE_TASK_LIST,
+          "the free share was computed from %d of %d tasks"
+              .formatted(request.getKnownTaskCount(), taskCount));
+    }
   }
 
   private static void validateApprovedVersion(GroupState state, PublishRequest request) {
