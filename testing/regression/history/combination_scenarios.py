@@ -14,7 +14,7 @@ from scenarios import register_scenario, wait_for_progress
 
 from cluster import wait_until
 
-NATIONAL_RATE, REGIONAL_RATE = "40mbit", "12mbit"
+NATIONAL_RATE, REGIONAL_RATE = "24mbit", "12mbit"
 STEPS = ["downloading", "added", "accepted"]
 TARGETS = ["adding_region", "added_region", "national_leader"]
 ACTIONS = ["kill", "pause", "partition"]
@@ -43,8 +43,8 @@ def limit_rates(cluster):
 table inet rates {{
   chain classify {{
     type filter hook output priority 10;
-    meta length > 4000 meta l4proto tcp ct direction original ct mark . ct original proto-dst {{ {uploads} }} meta priority set 1:2;
-    meta length > 4000 meta l4proto tcp ct direction reply ct mark . ct original proto-dst {{ {downloads} }} meta priority set 1:3;
+    meta length > 4000 meta l4proto tcp ct direction original ct mark . ct original proto-dst {{ {uploads} }} meta priority set "1:2";
+    meta length > 4000 meta l4proto tcp ct direction reply ct mark . ct original proto-dst {{ {downloads} }} meta priority set "1:3";
   }}
 }}
 """
