@@ -59,10 +59,12 @@ def test_no_state_passes_between_patients(run_scorer):
     np.testing.assert_array_equal(scores, [2, 2] + [1] * 19)
 
 
-def test_trial_needs_a_score_unless_the_table_is_empty(run_scorer):
+def test_no_row_fails_the_trial(run_scorer, capfd):
+    """The region sees a failed trial, and the operator selects the table's rows."""
     assert run_scorer(score_ages, [], round_number=0).shape == (0,)
-    with pytest.raises(ValueError, match="no record has a score"):
-        run_scorer(score_ages, [(1, "old")], round_number=0)
+    assert "no record has a score" not in capfd.readouterr().err
+    assert np.isnan(run_scorer(score_ages, [(1, "old")], round_number=0)).all()
+    assert "no record has a score" in capfd.readouterr().err
 
 
 def test_trainer_refuses_to_run_as_a_scorer(run_scorer):

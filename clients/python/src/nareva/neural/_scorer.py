@@ -25,7 +25,7 @@ class Scoring(NamedTuple):
 def run_network_scorer(prepare_scoring: Callable[[TrainingTask], Scoring]) -> None:
     """Hand the site the log-odds of each record, under the rules of sum_clipped_gradients."""
     task, _, _ = load_task(scoring=True)
-    write_scores(task, compute_scores(prepare_scoring(task)).numpy())
+    write_scores(compute_scores(prepare_scoring(task)).numpy())
 
 
 def compute_scores(scoring: Scoring) -> Tensor:

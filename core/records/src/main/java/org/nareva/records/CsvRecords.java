@@ -115,10 +115,6 @@ public final class CsvRecords implements RecordSource {
    * @throws InvalidRecordsException only if the header is wrong
    */
   public CsvSummary readPatientRows(BiConsumer<EncodedRecord, String> rows) throws IOException {
-    return visitPatientRows((row, id) -> rows.accept(row.record(), id));
-  }
-
-  CsvSummary visitPatientRows(BiConsumer<CsvRow, String> rows) throws IOException {
     if (!schema.hasIndependentRows()) {
       throw new IllegalArgumentException("the patient unit needs encoding 3 or later");
     }
@@ -137,7 +133,7 @@ public final class CsvRecords implements RecordSource {
                 .setEvaluationGroups(
                     groupMatcher.findGroups(row.extraCells().subList(1, extraColumns.size())));
           }
-          rows.accept(row, id);
+          rows.accept(row.record(), id);
         },
         (_, _) -> {});
   }
@@ -171,7 +167,7 @@ public final class CsvRecords implements RecordSource {
     try (var table =
         RecordTable.open(new RecordsInput.File(file), declaration, schema, columns, mode)) {
       table.visitRows(
-          (line, cellArray, fields) -> {
+          (line, cellArray, _) -> {
             List<String> cells = Arrays.asList(cellArray);
             Optional<SkippedRow> skippedRow = encoder.encodeRow(line, cellArray, record);
             if (skippedRow.isPresent()) {
@@ -185,8 +181,7 @@ public final class CsvRecords implements RecordSource {
                       record,
                       features,
                       cells.subList(0, features.size()),
-                      cells.subList(firstExtra, cells.size()),
-                      fields));
+                      cells.subList(firstExtra, cells.size())));
               summary.addRecord(record);
             } catch (InvalidCellException e) {
               skipRow.accept(

@@ -7,14 +7,12 @@ import java.util.List;
  *
  * @param featureCells in the order of {@code featuresByColumn}
  * @param extraCells of the further columns that the reader asked for
- * @param fields of all columns, in the header's order
  */
 public record CsvRow(
     EncodedRecord record,
     List<List<Feature>> featuresByColumn,
     List<String> featureCells,
-    List<String> extraCells,
-    List<String> fields) {
+    List<String> extraCells) {
   /** Returns an extra cell as a category of the latest encoding; empty if it is missing. */
   public String normalizeExtraCell(int index, CodeSystem system) {
     try {

@@ -1,7 +1,6 @@
 package org.nareva.records;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -18,7 +17,7 @@ import java.util.stream.LongStream;
 
 /**
  * The labels, groups and patients of the valid rows in an evaluation's snapshot. Scores are arrays
- * with one value for each such row, in the table's order. Immutable.
+ * with one value for each row, valid or not, in the table's order. Immutable.
  */
 public final class HeldOutTable {
   private static final String UNLABELLED_NAME = "unlabelled";
@@ -42,15 +41,21 @@ public final class HeldOutTable {
   public HeldOutTable(Snapshot snapshot, RecordSchema schema) throws IOException {
     this.snapshot = snapshot;
     LongStream.Builder positions = LongStream.builder();
-    openLabelled(snapshot, schema)
+    try (RecordTable table = openTable(snapshot)) {
+      table.visitRows((line, _, _) -> positions.add(line), _ -> {}, new CsvSummary());
+    }
+    lines = positions.build().toArray();
+    RecordSchema labelled = schema.forHeldOutTable();
+    new CsvRecords(snapshot.directory(), labelled, FeatureMap.createRaw(1, labelled))
         .readPatientRows(
             (record, id) -> {
-              ByteBuffer key = PatientGrouper.hashId(id);
-              var row = new Row(entries.size(), record.isPositive(), record.getEvaluationGroups());
-              entries.add(new Entry(key.getLong(), key.getLong(), row));
-              positions.add(record.getPosition());
+              int index = Arrays.binarySearch(lines, record.getPosition());
+              if (index >= 0) {
+                ByteBuffer key = PatientGrouper.hashId(id);
+                var row = new Row(index, record.isPositive(), record.getEvaluationGroups());
+                entries.add(new Entry(key.getLong(), key.getLong(), row));
+              }
             });
-    lines = positions.build().toArray();
     entries.sort(PATIENT_ORDER);
   }
 
@@ -92,17 +97,19 @@ public final class HeldOutTable {
     }
   }
 
-  /** Reads the table as the constructor does, so that both have the same rows. */
+  /**
+   * Keeps the rows with an invalid label too. The operator chooses the label's column and values, so
+   * a command that needs that column would otherwise fail only if a row has such a value.
+   */
   static void writeUnlabelled(Snapshot snapshot, RecordSchema schema) throws IOException {
-    List<String> names;
-    try (RowSource source =
-        RecordTable.openSource(
-            new RecordsInput.File(snapshot.getRecordsPath()),
-            Declaration.SNAPSHOT,
-            List.of(Snapshot.PATIENT_COLUMN),
-            ReadMode.UNATTENDED)) {
-      names = source.getNames();
+    try (RecordTable table = openTable(snapshot)) {
+      writeUnlabelled(snapshot, schema, table);
     }
+  }
+
+  private static void writeUnlabelled(Snapshot snapshot, RecordSchema schema, RecordTable table)
+      throws IOException {
+    List<String> names = table.getNames();
     int labelIndex =
         names.stream()
             .map(CellText::normalizeColumnName)
@@ -113,36 +120,38 @@ public final class HeldOutTable {
           snapshot.manifest().source(), "the header lacks the label \"" + schema.label() + "\"");
     }
     Path directory = Files.createDirectory(snapshot.directory().resolve(UNLABELLED_NAME));
-    CsvSummary summary;
+    long[] rowCount = {0};
     try (Writer writer = TableImport.openWriter(directory.resolve(Snapshot.TABLE_NAME))) {
       writeFields(writer, names, labelIndex);
-      summary =
-          openLabelled(snapshot, schema)
-              .visitPatientRows((row, _) -> writeFields(writer, row.fields(), labelIndex));
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
+      table.visitRows(
+          (_, _, fields) -> {
+            writeFields(writer, fields, labelIndex);
+            rowCount[0]++;
+          },
+          _ -> {},
+          new CsvSummary());
     }
     Map<String, ColumnType> columns = new LinkedHashMap<>(snapshot.manifest().columns());
     columns.remove(names.get(labelIndex));
     var _ =
         Snapshot.write(
-            directory, snapshot.manifest().describeSubset(columns, summary.getRecordCount()));
+            directory, snapshot.manifest().describeSubset(columns, rowCount[0]));
   }
 
-  private static void writeFields(Writer writer, List<String> fields, int omittedIndex) {
+  private static void writeFields(Writer writer, List<String> fields, int omittedIndex) throws IOException {
     List<String> cells = new ArrayList<>(fields);
     cells.remove(omittedIndex);
     var text = new StringBuilder();
     TableImport.formatRow(text, cells.getFirst(), cells.subList(1, cells.size()));
-    try {
-      writer.append(text);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    writer.append(text);
   }
 
-  private static CsvRecords openLabelled(Snapshot snapshot, RecordSchema schema) {
-    RecordSchema labelled = schema.forHeldOutTable();
-    return new CsvRecords(snapshot.directory(), labelled, FeatureMap.createRaw(1, labelled));
+  private static RecordTable openTable(Snapshot snapshot) throws IOException {
+    return RecordTable.open(
+        new RecordsInput.File(snapshot.directory()),
+        Declaration.SNAPSHOT,
+        null,
+        List.of(new RecordTable.Column(Snapshot.PATIENT_COLUMN, ColumnType.TEXT)),
+        ReadMode.UNATTENDED);
   }
 }

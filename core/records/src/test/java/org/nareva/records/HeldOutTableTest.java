@@ -48,12 +48,25 @@ class HeldOutTableTest {
     table.forEachPatient(row -> patients.getLast().add(row), () -> patients.add(new ArrayList<>()));
 
     assertThat(table.readUnlabelled().getRecordsPath())
-        .hasContent("nareva_patient,ID,Sex\n7,7,F\n9,9,M\n7,007,\"a,b\"\n");
+        .hasContent("nareva_patient,ID,Sex\n7,7,F\n8,8,F\n9,9,M\n7,007,\"a,b\"\n");
     assertThat(patients)
         .containsExactlyInAnyOrder(
-            List.of(new HeldOutTable.Row(0, true, 0b11), new HeldOutTable.Row(2, false, 0b1)),
-            List.of(new HeldOutTable.Row(1, false, 0b1)),
+            List.of(new HeldOutTable.Row(0, true, 0b11), new HeldOutTable.Row(3, false, 0b1)),
+            List.of(new HeldOutTable.Row(2, false, 0b1)),
             List.of());
+  }
+
+  /** Otherwise a command that needs the label's column would fail only if a row has that value. */
+  @Test
+  void labelValuesSelectNoRowsOfAnOwnModel() throws IOException {
+    var settings = new EvaluationSettings(1, Map.of());
+
+    for (String cell : List.of("1", "1950-03-04", "")) {
+      HeldOutTable table = importTable("id,died\n7," + cell + "\n", settings);
+
+      assertThat(table.getRowCount()).isOne();
+      assertThat(table.readUnlabelled().getRecordsPath()).hasContent("nareva_patient,id\n7,7\n");
+    }
   }
 
   @Test

@@ -16,7 +16,6 @@ import org.nareva.tensors.TensorInfo;
 
 /** What a roster takes from a federation file besides its members. */
 record FederationTerms(String name, Settings settings, @Nullable InitialModel initialModel) {
-  private static final double MAX_HELD_OUT_FRACTION = 0.5;
 
   private record Privacy(Budget budget, int minSites, double floorFraction, PrivacyUnit unit) {}
 
@@ -121,12 +120,7 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
   private static RecordSchema addDefaultEvaluation(
       RecordSchema records, @Nullable Settings previous) {
     if (records.evaluation() != null) {
-      double fraction = records.evaluation().heldOutFraction();
-      ConfigException.require(
-          fraction <= MAX_HELD_OUT_FRACTION,
-          "records.evaluation.held_out_fraction must be at most %s, not %s",
-          MAX_HELD_OUT_FRACTION,
-          fraction);
+      HeldOutLimits.requireTrainingFraction(records.evaluation());
       return records;
     }
     if (previous == null) {

@@ -270,6 +270,7 @@ public final class Roster {
           settings.dimension(),
           limit);
       requireRosterPatientId();
+      HeldOutLimits.requireTaskFraction(this);
       findEvaluation().ifPresent(this::requireModelSizes);
       findAnalysis().ifPresent(this::requireNoPatientId);
       settings.requireCalibration(sizeClasses);

@@ -9,7 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.nareva.model.heldout.EvaluationRequest;
+import org.nareva.records.EvaluationSettings;
+import org.nareva.records.RecordSchema;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -138,6 +142,20 @@ class TaskDocumentsTest {
   }
 
   @Test
+  void taskCannotNarrowACommandsTableToSinglePatients(@TempDir Path scratch) throws IOException {
+    NodeConfig operator =
+        createPatientUnitOperator(
+            scratch, "csv", "records = { label = 'died', numeric = ['age'], patient_id = 'mrn' }");
+
+    assertThat(findFractionConflict(operator, TaskKind.TRAINING, 0.5)).isEmpty();
+    assertThat(findFractionConflict(operator, TaskKind.TRAINING, 0.9999))
+        .contains("records.evaluation.held_out_fraction must be at most 0.5, not 0.9999");
+    assertThat(findFractionConflict(operator, TaskKind.EVALUATION, 1)).isEmpty();
+    assertThat(findFractionConflict(operator, TaskKind.EVALUATION, 0.001))
+        .contains("an own model's evaluation needs a held_out_fraction of at least 0.01, not 0.001");
+  }
+
+  @Test
   void recordCannotTakeAnotherPositionOrAnotherTasksModel() {
     List<ByteString> records = new ArrayList<>(List.of(BASE.toByteString()));
     var addition =
@@ -196,6 +214,25 @@ class TaskDocumentsTest {
             TaskKind.TRAINING,
             TaskFile.load(file, operator.getRoster(), "study").settings(),
             JsonMapper.shared().createObjectNode(),
+            FIRST_ROUND);
+    return operator.getRoster().selectTask(task.signed()).findTaskConflict();
+  }
+
+  /** Signs a task for an own model, without the checks of the commands. */
+  private static Optional<String> findFractionConflict(
+      NodeConfig operator, TaskKind kind, double heldOutFraction) {
+    Settings first = operator.getRoster().getSettings();
+    RecordSchema records =
+        first.records().withEvaluation(new EvaluationSettings(heldOutFraction, Map.of()));
+    String digest = "0".repeat(64);
+    var model = new EvaluationRequest.Model("own", digest, 3, /* records= */ null);
+    Task task =
+        Task.sign(
+            operator,
+            "study",
+            kind,
+            first.forEvaluation(1, records, digest).forOneRound(0.1),
+            new EvaluationRequest(List.of(model), 1, 0.1, 0, false).toJson(),
             FIRST_ROUND);
     return operator.getRoster().selectTask(task.signed()).findTaskConflict();
   }
