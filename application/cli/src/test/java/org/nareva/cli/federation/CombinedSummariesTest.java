@@ -20,6 +20,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -34,13 +35,15 @@ import org.nareva.config.Schedule;
 import org.nareva.config.Settings;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.v1.RoundResult;
+import org.nareva.protocol.v1.SummaryStep;
 import org.nareva.tensors.ChannelChunks;
 
 /** Each test runs one round, in which blocked uploads fill the slots and three regions queue. */
 class CombinedSummariesTest {
   private static final int QUEUED_COUNT = 3;
   private static final int REGION_COUNT = CombinationPlanner.SLOT_COUNT + QUEUED_COUNT;
-  private static final int ROUND_COUNT = 5;
+  private static final int DAMAGE_SIZE = 64;
+  private static final int ROUND_COUNT = 7;
 
   @TempDir static Path directory;
   private static InProcessFederation federation;
@@ -86,19 +89,37 @@ class CombinedSummariesTest {
 
   @Test
   void wrongSumRejectsNoRegion() throws Exception {
-    var isDamaged = new AtomicBoolean();
-    pairListener =
-        holderId -> {
-          if (!isDamaged.getAndSet(true)) {
-            damageCombination(holderId);
-          }
-        };
-    FutureTask<RoundResult> round = startRound();
-    waitUntil(() -> !holderIds.isEmpty());
-
-    finishRound(round);
+    runRoundWithDamage(_ -> 0);
 
     assertThat(failures).anyMatch(failure -> failure.contains("fingerprint differs"));
+  }
+
+  @Test
+  void wrongSharesRejectNoRegion() throws Exception {
+    runRoundWithDamage(fileSize -> fileSize - DAMAGE_SIZE);
+
+    assertThat(failures).anyMatch(failure -> failure.contains("does not match its signed hash"));
+  }
+
+  /** The holder would sign what the source sends. */
+  @Test
+  void nationalReplicaIsNoSourceOfAnAddend() throws Exception {
+    federation.responseFilter =
+        response ->
+            response instanceof SummaryStep step && step.hasAddend()
+                ? step.toBuilder().setSourceId("national-0").build()
+                : response;
+    try {
+      FutureTask<RoundResult> round = startRound();
+      waitUntil(() -> !failures.isEmpty());
+
+      finishRound(round);
+    } finally {
+      federation.responseFilter = response -> response;
+    }
+
+    assertThat(failures).anyMatch(failure -> failure.contains("is not a regional replica"));
+    assertThat(uploaderIds).hasSize(REGION_COUNT);
   }
 
   @Test
@@ -141,6 +162,21 @@ class CombinedSummariesTest {
     assertThat(uploaderIds).hasSize(REGION_COUNT);
   }
 
+  /** Damages the first sum of two summaries, at an offset that follows from its size. */
+  private void runRoundWithDamage(LongUnaryOperator offset) throws Exception {
+    var isDamaged = new AtomicBoolean();
+    pairListener =
+        holderId -> {
+          if (!isDamaged.getAndSet(true)) {
+            damageCombination(holderId, offset);
+          }
+        };
+    FutureTask<RoundResult> round = startRound();
+    waitUntil(() -> !holderIds.isEmpty());
+
+    finishRound(round);
+  }
+
   private FutureTask<RoundResult> startRound() {
     federation.aggregatorListener = this::handleEvent;
     var round = new FutureTask<>(federation::runOneRound);
@@ -177,11 +213,11 @@ class CombinedSummariesTest {
   }
 
   /** Zeros are valid residues, and the next addition hashes its own result. */
-  private static void damageCombination(String holderId) {
+  private static void damageCombination(String holderId, LongUnaryOperator offset) {
     Path file =
         federation.getStartedConfig(holderId).getDataDirectory().resolve("combination-0.tmp");
     try (FileChannel channel = FileChannel.open(file, WRITE)) {
-      ChannelChunks.writeFully(channel, 0, ByteBuffer.allocate(64));
+      ChannelChunks.writeFully(channel, offset.applyAsLong(channel.size()), ByteBuffer.allocate(DAMAGE_SIZE));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

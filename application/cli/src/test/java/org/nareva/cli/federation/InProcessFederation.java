@@ -101,6 +101,9 @@ final class InProcessFederation implements AutoCloseable {
   /** API calls fail while this holds for their method's name. */
   volatile Predicate<String> isMethodBlocked = _ -> false;
 
+  /** Replaces each response of a server, except in a subscription. */
+  volatile UnaryOperator<Object> responseFilter = response -> response;
+
   /** A running node that has been revoked can no longer load its configuration. */
   private final Map<String, RosterWatcher> rosterWatchers = new ConcurrentHashMap<>();
 
@@ -364,6 +367,16 @@ final class InProcessFederation implements AutoCloseable {
                 });
   }
 
+  private <Q, R> ServerCall<Q, R> filterResponses(ServerCall<Q, R> call) {
+    return new SimpleForwardingServerCall<>(call) {
+      @Override
+      @SuppressWarnings("unchecked") // A filter keeps the response's type.
+      public void sendMessage(R response) {
+        super.sendMessage((R) responseFilter.apply(response));
+      }
+    };
+  }
+
   private ServerInterceptor createLinkFilter(Member server) {
     return new ServerInterceptor() {
       @Override
@@ -383,7 +396,7 @@ final class InProcessFederation implements AutoCloseable {
           return new ServerCall.Listener<>() {};
         }
         if (call.getMethodDescriptor().getType() != MethodDescriptor.MethodType.BIDI_STREAMING) {
-          return next.startCall(call, headers);
+          return next.startCall(filterResponses(call), headers);
         }
         // A subscription outlives the start of a fault: it loses its views, and then ends.
         var isBroken = new AtomicBoolean();
