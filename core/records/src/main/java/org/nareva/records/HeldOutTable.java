@@ -98,8 +98,8 @@ public final class HeldOutTable {
   }
 
   /**
-   * Keeps the rows with an invalid label too. The operator chooses the label's column and values, so
-   * a command that needs that column would otherwise fail only if a row has such a value.
+   * Keeps the rows with an invalid label too. The operator chooses the label's column and values,
+   * so a command that needs that column would otherwise fail only if a row has such a value.
    */
   static void writeUnlabelled(Snapshot snapshot, RecordSchema schema) throws IOException {
     try (RecordTable table = openTable(snapshot)) {
@@ -133,12 +133,11 @@ public final class HeldOutTable {
     }
     Map<String, ColumnType> columns = new LinkedHashMap<>(snapshot.manifest().columns());
     columns.remove(names.get(labelIndex));
-    var _ =
-        Snapshot.write(
-            directory, snapshot.manifest().describeSubset(columns, rowCount[0]));
+    var _ = Snapshot.write(directory, snapshot.manifest().describeSubset(columns, rowCount[0]));
   }
 
-  private static void writeFields(Writer writer, List<String> fields, int omittedIndex) throws IOException {
+  private static void writeFields(Writer writer, List<String> fields, int omittedIndex)
+      throws IOException {
     List<String> cells = new ArrayList<>(fields);
     cells.remove(omittedIndex);
     var text = new StringBuilder();

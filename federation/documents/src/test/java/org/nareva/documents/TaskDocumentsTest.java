@@ -11,9 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.nareva.model.heldout.EvaluationRequest;
-import org.nareva.records.EvaluationSettings;
-import org.nareva.records.RecordSchema;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +29,7 @@ import org.nareva.config.Task;
 import org.nareva.config.TaskFile;
 import org.nareva.config.TaskKind;
 import org.nareva.documents.testing.TestFederation;
+import org.nareva.model.heldout.EvaluationRequest;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Header;
@@ -40,6 +38,8 @@ import org.nareva.protocol.v1.RoundTask;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.TaskPosition;
 import org.nareva.protocol.v1.Version;
+import org.nareva.records.EvaluationSettings;
+import org.nareva.records.RecordSchema;
 import tools.jackson.databind.json.JsonMapper;
 
 class TaskDocumentsTest {
@@ -152,7 +152,8 @@ class TaskDocumentsTest {
         .contains("records.evaluation.held_out_fraction must be at most 0.5, not 0.9999");
     assertThat(findFractionConflict(operator, TaskKind.EVALUATION, 1)).isEmpty();
     assertThat(findFractionConflict(operator, TaskKind.EVALUATION, 0.001))
-        .contains("an own model's evaluation needs a held_out_fraction of at least 0.01, not 0.001");
+        .contains(
+            "an own model's evaluation needs a held_out_fraction of at least 0.01, not 0.001");
   }
 
   @Test

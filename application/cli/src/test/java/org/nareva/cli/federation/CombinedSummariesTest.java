@@ -217,7 +217,8 @@ class CombinedSummariesTest {
     Path file =
         federation.getStartedConfig(holderId).getDataDirectory().resolve("combination-0.tmp");
     try (FileChannel channel = FileChannel.open(file, WRITE)) {
-      ChannelChunks.writeFully(channel, offset.applyAsLong(channel.size()), ByteBuffer.allocate(DAMAGE_SIZE));
+      ChannelChunks.writeFully(
+          channel, offset.applyAsLong(channel.size()), ByteBuffer.allocate(DAMAGE_SIZE));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
