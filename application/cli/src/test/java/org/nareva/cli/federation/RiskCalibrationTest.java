@@ -104,12 +104,13 @@ class RiskCalibrationTest {
         directory.resolve("records.csv"), "ward,readmitted\n" + rows.repeat(2));
   }
 
+  /** The noise is not seeded. At this epsilon it moves a slope by about 0.001. */
   private static FederationFile createFile(
       Path directory, Path csv, int plannedRounds, int maxRounds) throws Exception {
     String text =
         """
         name = "test"
-        privacy = { unit = "hospital", epsilon = 10000, planned_rounds = %d, min_sites = 8 }
+        privacy = { unit = "hospital", epsilon = 1000000, planned_rounds = %d, min_sites = 8 }
         schedule = { period = "0s", max_rounds = %d, start_paused = true }
         model.dimension = 1000
         records = { label = "readmitted", categorical = ["ward"] }

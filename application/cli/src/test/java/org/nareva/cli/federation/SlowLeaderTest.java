@@ -62,13 +62,19 @@ class SlowLeaderTest {
     }
   }
 
-  /** The cap follows the leadership, so an election for another cause only delays the result. */
+  /**
+   * The cap follows the leadership, so an election for another cause only delays the result. The
+   * national link must carry a handshake and a call well within 2 s, or else every leader steps
+   * down for {@link LeaderStep#UPSTREAM} first.
+   */
   @ParameterizedTest
-  @CsvSource({"SITE, CHILD_LINK", "NATIONAL, UPLINK"})
-  void leaderWithOneSlowApiLinkStepsDown(Role otherEnd, LeaderStep expectedStep) throws Exception {
+  @CsvSource({"SITE, CHILD_LINK, 20000", "NATIONAL, UPLINK, 100000"})
+  void leaderWithOneSlowApiLinkStepsDown(Role otherEnd, LeaderStep expectedStep, int bytesPerSecond)
+      throws Exception {
     Duration timeout = InProcessFederation.TIMEOUT;
     var schedule = new Schedule(Duration.ZERO, timeout, timeout, timeout, timeout, 100, false);
-    Settings settings = Settings.create(200_000, new Budget(8, 1e-6, 100), 8, schedule);
+    // A summary takes about 30 s at the cap.
+    Settings settings = Settings.create(10 * bytesPerSecond, new Budget(8, 1e-6, 100), 8, schedule);
     FederationFile plan = FederationFile.createLocal(settings, List.of(8), 3, 3);
     Set<LeaderStep> transferSteps = ConcurrentHashMap.newKeySet();
     try (var network = new FaultyNetwork();
@@ -83,7 +89,7 @@ class SlowLeaderTest {
             if (event instanceof AggregatorEvent.LeadershipChanged change) {
               network
                   .findLinks((first, second) -> first.id().equals(id) && second.role() == otherEnd)
-                  .forEach(link -> link.bytesPerSecond = change.leader() ? 20_000 : 0);
+                  .forEach(link -> link.bytesPerSecond = change.leader() ? bytesPerSecond : 0);
             } else if (event instanceof AggregatorEvent.SteppingDown transfer) {
               transferSteps.add(transfer.step());
             }
