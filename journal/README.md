@@ -124,6 +124,6 @@ The tables list the key decisions. The other entries in each directory are mostl
 
 ## [testing/](testing) and [reviews/](reviews)
 
-[The aggregator's structure](testing/aggregator-structure.md) makes its decisions testable. The methods are [the history checker](testing/history-checker.md), [fault campaigns](testing/fault-campaign.md), [simulation](testing/simulation.md), [model checks](testing/fence-model-check.md) and [tests of open bugs](testing/expected-failures.md). [Flaky tests](testing/flaky-tests.md) lists the races that were found.
+[The aggregator's structure](testing/aggregator-structure.md) makes its decisions testable. The methods are [the history checker](testing/history-checker.md), [fault campaigns](testing/fault-campaign.md), [simulation](testing/simulation.md), [model checks](testing/fence-model-check.md) and [tests of open bugs](testing/expected-failures.md). [Flaky tests](testing/flaky-tests.md) lists the races that were found. [The critical path of CI](testing/ci-critical-path.md) also covers the quick tier.
 
 `reviews/` holds checks by models that had not written the code, such as those of [the cryptography](reviews/review-cryptography.md) and [the promises](reviews/review-promises.md).

@@ -15,6 +15,8 @@
 | Two tests of `StalledConnectionTest` counted 2 connections | The new link probe dials the leader at a random time of a long transfer. | They count the connections that carry the transfer's service. |
 | `regionThatCannotStoreTheModel…` counted 27 sites, with random delays | A standby adopted the failing region, so the test needed two rounds within 6 s. | It has no standbys. |
 | `revocationIsInForceAtOnceAndCostsNoRound` timed out in a run of `.ci/run` | Its region awaits the revoked site for `site_timeout`, which equalled the test's timeout. Every run took about 122 s, with a margin of about a second. | That case has a `site_timeout` of 20 s. A list of the tests by duration shows such cases. |
+| `RiskCalibrationTest` measured a slope of 1.10 | The slope alternates between about 0.93 and 1.08 by round. Unseeded noise chose the phase and moved it: 0.90 to 1.15 in 16 simulations, against bounds of 0.9 and 1.1. | Its epsilon is 100 times larger, so the deviation is 0.001. The bounds are unchanged. |
+| `SlowLeaderTest` saw only transfers for `UPSTREAM`, with random delays | Probably: at 20 kB/s, a handshake and a call took most of that step's 2 s. It was seen once, and not reproduced. | The national link and the model are 5 times larger. |
 | None yet | Five classes took a masked release for a paid one, although the grant lies between. | They wait for the ledgers' commits. |
 | None yet | `FaultySiteTest` counted rounds itself, but a round without the suspended site can pass between two views. | It takes the round from the view. |
 | None yet | `RestoreTest` raced with the repair of the files that it had deleted. | Downloads are blocked. |
@@ -53,8 +55,13 @@ All shared 32 cores with other work, at load averages of 15 to over 700. "Delays
 | `014925b6` | `cli` | | 2 in `NationalRenewalTest`, a regression of `model approve` and no race |
 | `95bf2678` | `cli` | 150 | 2 in `StalledConnectionTest`, 1 in `FailingWorkTest` |
 | `81bd623a` | `cli` | | None of 481 |
+| `c4378933` | All but `bench` and `experiments`, which ran at `d78919ed` | | None |
+| `ad948058` | The federation tests | 300 | None of 314 |
+| `7c9c6c45` | `cli` | | `MonitoringTest`, a regression and no race |
+| `7c9c6c45` | `transport`, `client`, `replication`, `keyholder`, `aggregator` and `site`, on 2 CPUs | | None of 1,087 |
+| `9c6543c1` | The federation tests | 300 | `RiskCalibrationTest` and `SlowLeaderTest` |
 
-Four of these eight runs of `cli` failed, and three of them showed a new race, so others probably remain. The delays also slow a replica's replay of its log: at 300 ms, a test of `EnrolmentTest` took 132 s, so higher values cause timeouts.
+Four of these twelve runs of `cli` showed a new race, so others probably remain. The delays also slow a replica's replay of its log: at 300 ms, a test of `EnrolmentTest` took 132 s, so higher values cause timeouts.
 
 **Open.** `pauseIsConfirmedOnlyOnceItSurvivesARestore` and one case of `onlyTheRootReseeds…` each wait 2 minutes for the deadline of a round without sites, well within their command's timeout.
  In the failure of `FailingWorkTest`, round 1 waited 60 s for its spec. From the code, a region that withdraws after the opening of round 1 is awaited for the whole check-in window.
