@@ -87,6 +87,24 @@ class LauncherTest {
     assertThat(builder.start().waitFor()).isZero();
   }
 
+  /** As after {@code runuser} in root's home. Root must first drop its override of file modes. */
+  @Test
+  void resolvesARelativePathInAnUnreadableWorkingDirectory() throws Exception {
+    var _ = runLauncher("--version");
+    String script =
+        """
+        [ "$(id -u)" != 0 ] || prefix="setpriv --bounding-set -dac_override,-dac_read_search"
+        chmod 300 .
+        $prefix bin/nareva roster keygen root.key
+        chmod 700 .
+        """;
+    var builder = new ProcessBuilder("sh", "-c", script).directory(directory.toFile());
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+
+    assertThat(builder.start().waitFor()).isZero();
+    assertThat(directory.resolve("root.key")).isNotEmptyFile();
+  }
+
   @Test
   void failsIfStandardOutputIsFull() throws Exception {
     var _ = runLauncher("--version");

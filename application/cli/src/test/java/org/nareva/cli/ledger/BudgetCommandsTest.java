@@ -65,6 +65,13 @@ class BudgetCommandsTest {
   }
 
   @Test
+  void forecastHasNoDateIfTheFirstTaskEndsBeforeTheCap() {
+    Settings settings = Settings.create(10, new Budget(3, 1e-6, 1080, 0.5), 20, Schedule.DEFAULT);
+
+    assertThat(BudgetStatus.create(POLICY, settings, 0, Instant.EPOCH).exhaustedAt()).isNull();
+  }
+
+  @Test
   void forecastCountsWholeReleases() {
     long spent = 2088 * BUDGET.getAllowance();
     BudgetStatus status = BudgetStatus.create(POLICY, SETTINGS, spent, Instant.EPOCH);

@@ -14,7 +14,7 @@ import org.nareva.privacy.Budget;
  *
  * @param remainingReleases how many more releases the site can pay for at the roster's allowance
  * @param exhaustedAt when the last of them is due if the site joins every round from now on; null
- *     if none remains or rounds have no fixed period
+ *     if none remains, rounds have no fixed period, or other tasks have a share of the cap
  * @param policyConflict why the site's policy declines some or all rounds of this roster
  */
 public record BudgetStatus(
@@ -38,7 +38,7 @@ public record BudgetStatus(
     long releaseCount = countRemainingReleases(budget, settings, totalSpent);
     Duration period = settings.schedule().period();
     boolean hasForecast =
-        releaseCount > 0 && period.isPositive() && releaseCount <= MAX_FORECAST.dividedBy(period);
+        releaseCount > 0 && settings.budget().share() == 1 && period.isPositive() && releaseCount <= MAX_FORECAST.dividedBy(period);
     return new BudgetStatus(
         budget.epsilon(),
         budget.delta(),

@@ -182,7 +182,7 @@ public class SnapshotStore {
     throw new IOException(
         "the site's current records are not those of "
             + getSource()
-            + "; run 'nareva records import'");
+            + "; repeat 'nareva records import' with their source");
   }
 
   Optional<Path> findSnapshotDirectory() {

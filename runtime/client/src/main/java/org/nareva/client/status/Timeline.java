@@ -8,7 +8,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.NodeStatuses;
 import org.nareva.config.Settings;
+import org.nareva.privacy.Budget;
 import org.nareva.protocol.v1.ReplicaStatus;
+import org.nareva.protocol.v1.SiteHistory;
 import org.nareva.protocol.v1.StatusDetails;
 
 /**
@@ -32,7 +34,7 @@ public record Timeline(
     long[] remainingCounts =
         sites.stream()
             .filter(site -> site.state() != SiteStatus.State.REVOKED)
-            .mapToLong(site -> Objects.requireNonNullElse(site.remainingReleases(), 0L))
+            .mapToLong(site -> countTaskReleases(settings.budget(), details, site))
             .sorted()
             .toArray();
     int spareCount = remainingCounts.length - settings.minSites();
@@ -58,6 +60,20 @@ public record Timeline(
         national.getFinishCause().isEmpty()
             ? forecastOpening(national, roundCount)
             : toInstant(details.getEndedAtMillisOrDefault(round, 0)));
+  }
+
+  /** While the first task is the only one, a site's whole spend counts against its share. */
+  private static long countTaskReleases(Budget budget, StatusDetails details, SiteStatus site) {
+    long remainingCount = Objects.requireNonNullElse(site.remainingReleases(), 0L);
+    if (budget.share() == 1) {
+      return remainingCount;
+    }
+    long totalSpent =
+        details
+            .getSiteHistoriesOrDefault(site.id(), SiteHistory.getDefaultInstance())
+            .getTotalSpent();
+    return Math.min(
+        remainingCount, Math.max(0, budget.getTaskCap() - totalSpent) / budget.getAllowance());
   }
 
   static @Nullable Instant toInstant(long millis) {

@@ -89,6 +89,20 @@ class ProblemsTest {
   }
 
   @Test
+  void forecastsTheEndOfTheFirstTasksShare(@TempDir Path directory) {
+    Settings settings = Settings.create(10, new Budget(8, 1e-6, 50, 0.5), 8, Schedule.DEFAULT);
+    Roster halfShareRoster =
+        Provisioner.create(FederationFile.createLocal(settings, List.of(12), 1, 1), directory)
+            .loadOperator()
+            .getRoster();
+
+    Timeline timeline = createStatus(halfShareRoster).timeline();
+
+    assertThat(timeline.trainingEndsAt()).isEqualTo(NOW.plus(PERIOD.multipliedBy(50 - 36)));
+    assertThat(timeline.budgetEndsAt()).isEqualTo(timeline.trainingEndsAt());
+  }
+
+  @Test
   void namesADownRegionFirstAndDoesNotBlameItsSites() {
     FederationStatus status = createStatus("keyholder-3", "region-0-replica-0");
 
@@ -293,6 +307,10 @@ class ProblemsTest {
   }
 
   private FederationStatus createStatus(String... downIds) {
+    return createStatus(roster, downIds);
+  }
+
+  private FederationStatus createStatus(Roster roster, String... downIds) {
     var replicas =
         new HashMap<>(Map.of("national-0", national.build(), "region-0-replica-0", region.build()));
     Map<String, KeyHolderStatus> holders = new HashMap<>();
