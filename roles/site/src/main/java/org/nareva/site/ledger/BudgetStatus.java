@@ -38,7 +38,10 @@ public record BudgetStatus(
     long releaseCount = countRemainingReleases(budget, settings, totalSpent);
     Duration period = settings.schedule().period();
     boolean hasForecast =
-        releaseCount > 0 && settings.budget().share() == 1 && period.isPositive() && releaseCount <= MAX_FORECAST.dividedBy(period);
+        releaseCount > 0
+            && settings.budget().share() == 1
+            && period.isPositive()
+            && releaseCount <= MAX_FORECAST.dividedBy(period);
     return new BudgetStatus(
         budget.epsilon(),
         budget.delta(),
