@@ -98,3 +98,7 @@ At `95bf2678` the history passed, with 5,417 of 5,418 eligible contributions, bu
 In round 1 most regions waited for a straggler, and so sealed together: their summaries then took 65 s to enter the national tier.
 Shortening the period from 300 to 240 s was a mistake. Each later round opened within 8 s of the previous version, so every site fetched and applied its delta inside the round.
 A contribution cost its site 5.6 CPU seconds, and its region 5.1.
+
+## `all-hospitals.json` with combined summaries
+
+Do regions that add each other's summaries shorten the path from the last seal to a reader, as the model predicts, and what is last then?

@@ -46,7 +46,7 @@ The machines mostly wait: sites for their links and their leader, regions for st
 
 | Round | The last | Why |
 | --- | --- | --- |
-| 1 | Every site of a region of 22 | A slower machine: its leader replaced a slow follower as the copy target. The code was also cold. |
+| 1 | Every site of a region of 22 | A slower machine: their leader computed 61% of the time and lost 23% to the hypervisor, with cold code |
 | 2 | The four stragglers of the region of 133 | A fault: their leader was killed at 4.8 s, when they had sent only half |
 | 3 | The same four | Waiting for others: their chunks queued behind those of 116 faster sites, so they took 5.9 s instead of 4.4 |
 
