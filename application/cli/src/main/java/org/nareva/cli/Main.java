@@ -13,6 +13,7 @@ import org.nareva.cli.doctor.DoctorCommand;
 import org.nareva.cli.enrolment.EnrolCommand;
 import org.nareva.cli.enrolment.InitCommand;
 import org.nareva.cli.enrolment.RosterCommand;
+import org.nareva.cli.evaluate.EvaluationCommand;
 import org.nareva.cli.ledger.LedgerCommand;
 import org.nareva.cli.ledger.PrivacyCommand;
 import org.nareva.cli.model.ModelCommand;
@@ -63,6 +64,7 @@ import picocli.CommandLine.ParameterException;
       RecordsCommand.class,
       TaskCommand.class,
       QueryCommand.class,
+      EvaluationCommand.class,
       ModelCommand.class,
       PrivacyCommand.class,
       LedgerCommand.class,

@@ -20,6 +20,8 @@ public record Snapshot(Path directory, Manifest manifest) {
   public static final String TABLE_NAME = "records.csv";
   public static final String SKIPPED_ROWS_NAME = "skipped.txt";
 
+  static final String TRAINING_NAME = "training";
+
   /** The table's first column. Rows with the same text there are one patient's. */
   static final String PATIENT_COLUMN = "nareva_patient";
 
@@ -42,7 +44,21 @@ public record Snapshot(Path directory, Manifest manifest) {
       @JsonProperty("record_count") long recordCount,
       @JsonProperty("skipped_row_count") long skippedRowCount,
       @JsonProperty("warnings") List<String> warnings,
-      @JsonProperty("problem") @Nullable String problem) {}
+      @JsonProperty("problem") @Nullable String problem) {
+    /** Returns the manifest of a table for an own trainer, which reveals no other row. */
+    Manifest describeSubset(Map<String, ColumnType> keptColumns, long rowCount) {
+      return new Manifest(
+          format,
+          source,
+          dialect,
+          path,
+          keptColumns,
+          rowCount,
+          /* skippedRowCount= */ 0,
+          List.of(),
+          /* problem= */ null);
+    }
+  }
 
   public static Snapshot read(Path directory) throws IOException {
     Path file = directory.resolve(MANIFEST_NAME);
@@ -69,6 +85,12 @@ public record Snapshot(Path directory, Manifest manifest) {
   static boolean isTable(Path directory) {
     return Files.isRegularFile(directory.resolve(MANIFEST_NAME))
         && Files.isRegularFile(directory.resolve(TABLE_NAME));
+  }
+
+  /** Returns what an own trainer may read: this snapshot, without any held-out patients. */
+  public Snapshot selectTrainerView() throws IOException {
+    Path subset = directory.resolve(TRAINING_NAME);
+    return Files.notExists(subset) ? this : read(subset);
   }
 
   public Path getRecordsPath() {

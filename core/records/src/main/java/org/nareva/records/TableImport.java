@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nareva.records.RecordTable.Column;
 import org.nareva.records.SkippedRow.Kind;
@@ -28,8 +29,20 @@ public final class TableImport {
     /** Those that the built-in trainer reads. */
     record BuiltIn(RecordSchema schema, boolean isByPatient) implements Target {}
 
-    /** All. Only the id and the declared columns are checked. */
-    record OwnTrainer(String patientId) implements Target {}
+    /**
+     * All. Only the id and the declared columns are checked.
+     *
+     * @param evaluation unless null, {@link Snapshot#selectTrainerView} omits its held-out patients
+     */
+    record OwnTrainer(String patientId, @Nullable EvaluationSettings evaluation)
+        implements Target {}
+
+    /**
+     * For a {@link HeldOutTable}, which has only the held-out patients of {@code schema}.
+     *
+     * @param ownPatientId the id of an own model's records, or null if all models are built in
+     */
+    record Evaluation(RecordSchema schema, @Nullable String ownPatientId) implements Target {}
 
     /** Those of a query. {@code patientId} is null under the hospital unit. */
     record Query(QueryColumns columns, @Nullable String patientId) implements Target {}
@@ -43,11 +56,18 @@ public final class TableImport {
   private final LongConsumer progress;
   private final Writer tableWriter;
   private final Writer skippedWriter;
+  private final Writer trainingWriter;
   private final StringBuilder rowText = new StringBuilder();
   private final CsvSummary summary = new CsvSummary();
   private final Map<String, ColumnType> typesByName = new LinkedHashMap<>();
   private final List<ColumnProfile> profiles = new ArrayList<>();
   private long rowCount;
+
+  /** The valid rows of any other patient are counted, but not written. */
+  private Predicate<String> patientFilter = _ -> true;
+
+  private Predicate<String> trainingFilter = _ -> false;
+  private long trainingRowCount;
 
   private TableImport(
       RecordsInput input,
@@ -55,13 +75,15 @@ public final class TableImport {
       ReadMode mode,
       LongConsumer progress,
       Writer tableWriter,
-      Writer skippedWriter) {
+      Writer skippedWriter,
+      Writer trainingWriter) {
     this.input = input;
     this.declaration = declaration;
     this.mode = mode;
     this.progress = progress;
     this.tableWriter = tableWriter;
     this.skippedWriter = skippedWriter;
+    this.trainingWriter = trainingWriter;
   }
 
   /**
@@ -83,17 +105,34 @@ public final class TableImport {
           input.getName(),
           "with multiline_cells, one stray quote could hide other patients' rows, so only 'nareva records import' reads the file");
     }
+    Result result;
     try (Writer tableWriter = openWriter(directory.resolve(Snapshot.TABLE_NAME));
-        Writer skippedWriter = openWriter(directory.resolve(Snapshot.SKIPPED_ROWS_NAME))) {
-      return new TableImport(input, declaration, mode, progress, tableWriter, skippedWriter)
-          .writeSnapshot(target, directory);
+        Writer skippedWriter = openWriter(directory.resolve(Snapshot.SKIPPED_ROWS_NAME));
+        Writer trainingWriter =
+            holdsOutPatients(target)
+                ? openWriter(
+                    Files.createDirectory(directory.resolve(Snapshot.TRAINING_NAME))
+                        .resolve(Snapshot.TABLE_NAME))
+                : Writer.nullWriter()) {
+      result =
+          new TableImport(
+                  input, declaration, mode, progress, tableWriter, skippedWriter, trainingWriter)
+              .writeSnapshot(target, directory);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
+    if (target instanceof Target.Evaluation evaluation && evaluation.ownPatientId() != null) {
+      HeldOutTable.writeUnlabelled(result.snapshot(), evaluation.schema());
+    }
+    return result;
+  }
+
+  private static boolean holdsOutPatients(Target target) {
+    return target instanceof Target.OwnTrainer own && own.evaluation() != null;
   }
 
   /** Unlike {@code Files.newBufferedWriter}, replaces an unpaired surrogate. */
-  private static Writer openWriter(Path file) throws IOException {
+  static Writer openWriter(Path file) throws IOException {
     return new BufferedWriter(
         new OutputStreamWriter(Files.newOutputStream(file), StandardCharsets.UTF_8), 1 << 16);
   }
@@ -103,7 +142,16 @@ public final class TableImport {
         switch (target) {
           case Target.BuiltIn(RecordSchema schema, boolean isByPatient) ->
               copyModelColumns(schema, isByPatient);
-          case Target.OwnTrainer(String patientId) -> copyAllColumns(patientId);
+          case Target.OwnTrainer(String patientId, EvaluationSettings evaluation) -> {
+            trainingFilter = id -> evaluation != null && !evaluation.isHeldOut(id);
+            yield copyAllColumns(patientId, List.of());
+          }
+          case Target.Evaluation(RecordSchema schema, String ownPatientId) -> {
+            patientFilter = Objects.requireNonNull(schema.evaluation())::isHeldOut;
+            yield ownPatientId == null
+                ? copyModelColumns(schema, /* isByPatient= */ true)
+                : copyAllColumns(ownPatientId, schema.numeric());
+          }
           case Target.Query query -> copyQueryColumns(query);
         };
     String problem = summary.findProblem().orElse(null);
@@ -127,6 +175,12 @@ public final class TableImport {
             summary.getInvalidRowCount(),
             summary.listWarnings(),
             summary.findAlert().orElse(null));
+    if (holdsOutPatients(target)) {
+      var _ =
+          Snapshot.write(
+              directory.resolve(Snapshot.TRAINING_NAME),
+              manifest.describeSubset(typesByName, trainingRowCount));
+    }
     return new Result(Snapshot.write(directory, manifest), profiles);
   }
 
@@ -172,11 +226,13 @@ public final class TableImport {
     }
   }
 
-  /** Returns the dialect. */
-  private String copyAllColumns(String patientId) throws IOException {
+  /** Returns the dialect. {@code numberColumns} are numbers whatever their declared type. */
+  private String copyAllColumns(String patientId, List<String> numberColumns) throws IOException {
     List<Column> checked = new ArrayList<>(List.of(new Column(patientId, ColumnType.PATIENT_ID)));
+    numberColumns.forEach(name -> checked.add(new Column(name, ColumnType.NUMBER)));
     RowSource.listMissingColumns(
-            List.of(patientId), List.copyOf(new TreeSet<>(declaration.columns().keySet())))
+            checked.stream().map(Column::name).toList(),
+            List.copyOf(new TreeSet<>(declaration.columns().keySet())))
         .forEach(name -> checked.add(new Column(name, declaration.getRules(name).resolveType())));
     try (var table = RecordTable.open(input, declaration, null, checked, mode)) {
       List<Column> columns = new ArrayList<>();
@@ -184,6 +240,12 @@ public final class TableImport {
       for (int index = 0; index < checked.size(); index++) {
         int field = table.getFieldIndex(index);
         columns.set(field, new Column(columns.get(field).name(), checked.get(index).type()));
+      }
+      // The input may be another snapshot, whose first column is written again.
+      boolean omitsFirst =
+          columns.getFirst().name().equals(Snapshot.PATIENT_COLUMN) && table.getFieldIndex(0) > 0;
+      if (omitsFirst) {
+        columns.removeFirst();
       }
       columns.forEach(column -> profiles.add(new ColumnProfile(column)));
       writeHeader(columns);
@@ -195,7 +257,10 @@ public final class TableImport {
             for (int index = 0; index < cells.length; index++) {
               values.set(table.getFieldIndex(index), cells[index]);
             }
-            if (writeRow(line, values, columns, table.getFieldIndex(0))) {
+            if (omitsFirst) {
+              values.removeFirst();
+            }
+            if (writeRow(line, values, columns, table.getFieldIndex(0) - (omitsFirst ? 1 : 0))) {
               summary.addRecord(record);
               for (int index = 0; index < values.size(); index++) {
                 profiles.get(index).addCell(values.get(index));
@@ -238,22 +303,25 @@ public final class TableImport {
 
   private void writeHeader(List<Column> columns) throws IOException {
     columns.forEach(column -> typesByName.put(column.name(), column.type()));
-    formatRow(Snapshot.PATIENT_COLUMN, columns.stream().map(Column::name).toList());
+    formatRow(rowText, Snapshot.PATIENT_COLUMN, columns.stream().map(Column::name).toList());
     tableWriter.append(rowText);
+    trainingWriter.append(rowText);
   }
 
   /** Returns false if the row is skipped. With an {@code idIndex} of -1, rows have no patient. */
   private boolean writeRow(long line, List<String> cells, List<Column> columns, int idIndex)
       throws IOException {
     @Nullable String idColumn = idIndex < 0 ? null : columns.get(idIndex).name();
+    String patient;
     try {
       // A reader ignores an empty row.
       String noPatient = cells.stream().allMatch(String::isBlank) ? "0" : "";
-      formatRow(idIndex < 0 ? noPatient : PatientIds.normalizeId(cells.get(idIndex)), cells);
+      patient = idIndex < 0 ? noPatient : PatientIds.normalizeId(cells.get(idIndex));
     } catch (InvalidCellException e) {
       skipRow(new SkippedRow(line, Kind.INVALID, idColumn, String.valueOf(e.getMessage())));
       return false;
     }
+    formatRow(rowText, patient, cells);
     // A character has at most 3 bytes, and the snapshot's reader must accept every row.
     if (rowText.length() > LineReader.MAX_LINE_LENGTH / 3
         && rowText.toString().getBytes(StandardCharsets.UTF_8).length
@@ -261,22 +329,29 @@ public final class TableImport {
       skipRow(new SkippedRow(line, Kind.INVALID, null, "the row is longer than 1 MiB"));
       return false;
     }
-    tableWriter.append(rowText);
+    if (patientFilter.test(patient)) {
+      tableWriter.append(rowText);
+    }
+    if (trainingFilter.test(patient)) {
+      trainingWriter.append(rowText);
+      trainingRowCount++;
+    }
     countRow();
     return true;
   }
 
-  private void formatRow(String patient, List<String> cells) {
+  /** Replaces the content of {@code rowText}. */
+  static void formatRow(StringBuilder rowText, String patient, List<String> cells) {
     rowText.setLength(0);
-    appendCell(patient);
+    appendCell(rowText, patient);
     for (String cell : cells) {
       rowText.append(',');
-      appendCell(cell);
+      appendCell(rowText, cell);
     }
     rowText.append('\n');
   }
 
-  private void appendCell(String cell) {
+  private static void appendCell(StringBuilder rowText, String cell) {
     for (int index = 0; index < cell.length(); index++) {
       char character = cell.charAt(index);
       if (character == ',' || character == '"' || character < ' ') {

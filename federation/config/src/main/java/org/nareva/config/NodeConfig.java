@@ -97,9 +97,7 @@ public final class NodeConfig {
     this.taskDefinition = taskDefinition;
     policy = rule == null ? base.policy : base.getPolicy().applyRule(rule);
     records = rule == null || rule.csv() == null ? base.records : new RecordsConfig.Csv(rule.csv());
-    boolean isQuery =
-        base.getRoster().selectTask(taskDefinition).getTaskKind() == TaskKind.STATISTICS;
-    trainer = rule == null || isQuery ? null : rule.trainer();
+    trainer = rule == null ? null : selectTrainer(base, taskDefinition, rule);
     file = base.file;
     directory = base.directory;
     peers = base.peers;
@@ -111,6 +109,19 @@ public final class NodeConfig {
     validation = base.validation;
     initialModelFile = base.initialModelFile;
     rosters = base.rosters;
+  }
+
+  /** The site's own trainer reads every column, so it serves no rule that lists columns. */
+  private static @Nullable TrainerConfig selectTrainer(
+      NodeConfig base, Signed taskDefinition, TaskRule rule) {
+    Roster task = base.getRoster().selectTask(taskDefinition);
+    if (!task.getTaskKind().isOneRound()) {
+      return rule.trainer();
+    }
+    if (task.findEvaluation().filter(found -> found.getRequest().hasOwnModel()).isEmpty()) {
+      return null;
+    }
+    return rule.trainer() == null && rule.columns() == null ? base.trainer : rule.trainer();
   }
 
   /**

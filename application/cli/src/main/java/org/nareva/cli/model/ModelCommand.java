@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
       PublishCommand.Approve.class,
       FinetuneCommand.class,
       RecalibrateCommand.class,
+      RecalibrateScoresCommand.class,
       ExportCommand.class,
       DeclareModelCommand.class
     })

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.PrivacyUnit;
+import org.nareva.config.Roster;
 import org.nareva.site.SiteProcess;
 import org.nareva.site.training.TrainerProcess;
 import org.nareva.storage.DurableFiles;
@@ -54,12 +55,14 @@ public final class SiteStorage {
   }
 
   private long getVectorsSize() {
-    long vectorSize = (long) Float.BYTES * config.getRoster().getSettings().dimension();
+    Roster roster = config.getRoster();
+    long vectorSize =
+        (long) Float.BYTES * Math.max(roster.getSettings().dimension(), roster.countModelValues());
     if (config.getTrainer().isEmpty()) {
       return vectorSize;
     }
     // The output is in F64 under the patient unit.
-    return (config.getRoster().getSettings().unit() == PrivacyUnit.PATIENT ? 3 : 2) * vectorSize;
+    return (roster.getSettings().unit() == PrivacyUnit.PATIENT ? 3 : 2) * vectorSize;
   }
 
   private boolean hasSpace(long size) {
