@@ -102,3 +102,7 @@ A contribution cost its site 5.6 CPU seconds, and its region 5.1.
 ## `all-hospitals.json` with combined summaries
 
 Do regions that add each other's summaries shorten the path from the last seal to a reader, as the model predicts, and what is last then?
+
+## `transformer.json` with combined summaries
+
+With its own period of 300 s, does the round now meet 200 s?
