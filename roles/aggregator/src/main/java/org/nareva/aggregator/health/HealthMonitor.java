@@ -86,6 +86,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   private volatile boolean isMonitoringDisks;
 
   // Used by the monitor's thread alone. No peer was better than the tolerated durations.
+  private final StealTransferPolicy stealPolicy = new StealTransferPolicy();
   private Map<LeaderStep, Duration> toleratedDurations = Map.of();
   private long toleranceEndNanos = lastChangeNanos;
   private long lastCheckNanos = lastChangeNanos;
@@ -323,7 +324,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
       boolean isCopyDue =
           Rounds.isInProgress(round)
               && (lastCheckNanos - lastChangeNanos < MAX_ROUND_CHECK_INTERVAL_NANOS
-                  || hasReservedUpload());
+                  || StealTransferPolicy.hasReservedUpload(round));
       due.addAll(IDLE_STEPS);
       if (isCopyDue) {
         due.add(LeaderStep.COPY);
@@ -432,15 +433,11 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
             : Duration.ZERO;
     Duration limit =
         Comparators.max(step.threshold, Comparators.min(tolerated, LeaderSteps.TIMEOUT));
-    return !(step == LeaderStep.COMPUTE ? hasReservedUpload() : isBusy)
-        && duration.compareTo(limit) > 0;
-  }
-
-  /** A successor would have to resume the uploads, and add the accepted payloads again. */
-  private boolean hasReservedUpload() {
-    Round round = replica.getRound();
-    return Rounds.isInProgress(round)
-        && round.getChildrenList().stream().anyMatch(child -> child.hasOffer());
+    boolean allowsTransfer =
+        step == LeaderStep.COMPUTE
+            ? stealPolicy.allowsTransfer(replica.getRound(), System.nanoTime())
+            : !isBusy;
+    return allowsTransfer && duration.compareTo(limit) > 0;
   }
 
   private static HealthReport readReport(Future<byte[]> call) {
