@@ -34,6 +34,7 @@ Each is one run. `run.py` is the independent recorder. `bench` uses the project'
 | `bench`: regions of 200 and 8 sites, 500,000 values, 5 rounds | `04a10286` | 5: the large region's leader killed with 100 partial uploads, then paused, isolated and wiped; all its replicas killed, so that a standby finished | Passed, with every eligible site. |
 | `run.py --scenario tasks --duration-s 170` | `9c6543c1` | 24 | 59 versions, 1,047 contributions, 41,000 reads. **`T5` failed**, and nothing else. |
 | `run.py --scenario combinations --duration-s 300` | `33644fb0` | 9 pauses and partitions of the adding region, the added one or the national leader: 2 during a download, 2 after an addition and 5 at the acceptance | Passed: 26 rounds, each with all 120 sites, with 53 additions and 8 moves to or from standbys. |
+| The same, with `--seed 836 --duration-s 215`. The seed was chosen to start with kills. | `0184fcd9` | 8, of which 4 were kills: 4 during a download and 4 after an addition | Passed: 20 rounds, each with all 120 sites, with 48 additions and 6 moves. |
 | `run.py --scenario readers --duration-s 1` | `33644fb0` | 7 revocations, with old and empty disks, replicas that were down, a restored region, a restored national group, and a restart of all | 38,136 requests. Only the documented exception served a revoked token. **`O10` failed** once. |
 
 ## Concurrent additions committed 139% of the cap
@@ -58,7 +59,7 @@ This is the exception in read-api.md, and [a deliberate choice](../enrolment/nam
 
 ## Limits of this check
 
-- `combinations` has 27 cases, and a case takes 30 s. Not all were run. At the acceptance, the round often ended before the fault could matter.
+- `combinations` has 27 cases, and a case takes 30 s. The two runs covered 15. At the acceptance, the round often ended before the fault could matter.
 - `tasks` was not repeated after the fix, nor after its additions were slowed down. It had no loss of the whole national group, and no refused round, so `T3` never saw a paid query that was retried.
 - An evaluation's record count and observed rate are compared with the truth, but not its AUC.
 - The scenarios `mixed`, `restores`, `key_holders` and `standbys` were not repeated in this check.
