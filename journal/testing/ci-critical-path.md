@@ -20,7 +20,7 @@ Two JVMs for `bench`, and a JVM of their own for the simulation's planted bugs, 
 
 ## The quick tier
 
-`bin/test --quick` leaves out the classes of `.mvn/slow-tests.txt`, and three modules. Tags would need two annotations, JUnit's and jqwik's, in over 100 classes. A first list with 4 JVMs for each module took 19 minutes of CPU time, and a longer one with 2 JVMs took 11.5. They took 217 and 202 s, at load averages of 60 to 160, so the target of 3 minutes was not shown on that machine. Four more classes, with 65 s, were then left out.
+`bin/test --quick` leaves out the classes of `.mvn/slow-tests.txt`, and three modules. Tags would need two annotations, JUnit's and jqwik's, in over 100 classes. A first list with 4 JVMs for each module took 19 minutes of CPU time, and a longer one with 2 JVMs took 11.5. They took 217 and 202 s at load averages of 60 to 160. Without four more classes, the 1,849 tests of `eebf0c80` took 147 s and 10.3 minutes of CPU time, already compiled, at a load average of about 50 on 32 cores. So the tier needs at least 4 cores for 3 minutes.
 
 ## Regression cases
 

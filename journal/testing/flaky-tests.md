@@ -61,7 +61,7 @@ All shared 32 cores with other work, at load averages of 15 to over 700. "Delays
 | `7c9c6c45` | `transport`, `client`, `replication`, `keyholder`, `aggregator` and `site`, on 2 CPUs | | None of 1,087 |
 | `9c6543c1` | The federation tests | 300 | `RiskCalibrationTest` and `SlowLeaderTest` |
 
-Four of these twelve runs of `cli` showed a new race, so others probably remain. The delays also slow a replica's replay of its log: at 300 ms, a test of `EnrolmentTest` took 132 s, so higher values cause timeouts.
+Four of these twelve runs of `cli` showed a new race, so others probably remain. Four other classes that compare unseeded noise with a bound were repeated at least 5 times, and each bound is over 5 sample deviations away. The delays also slow a replica's replay of its log: at 300 ms, a test of `EnrolmentTest` took 132 s, so higher values cause timeouts.
 
 **Open.** `pauseIsConfirmedOnlyOnceItSurvivesARestore` and one case of `onlyTheRootReseeds…` each wait 2 minutes for the deadline of a round without sites, well within their command's timeout.
  In the failure of `FailingWorkTest`, round 1 waited 60 s for its spec. From the code, a region that withdraws after the opening of round 1 is awaited for the whole check-in window.
