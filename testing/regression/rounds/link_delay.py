@@ -10,6 +10,7 @@ import time
 from multiprocessing import Process
 
 from cluster import run_shell
+from harness.scenario import CLEANUP
 
 
 def reflect_packets(descriptor, delay_s):
@@ -36,7 +37,9 @@ def add_link_delay(client, servers, rtt_ms):
     descriptor = os.open("/dev/net/tun", os.O_RDWR)
     fcntl.ioctl(descriptor, 0x400454CA, struct.pack("16sH22x", b"delay0", 0x1001))  # TUNSETIFF; IFF_TUN | IFF_NO_PI
     run_shell("ip address add 10.9.0.1/24 dev delay0; ip link set delay0 up")
-    Process(target=reflect_packets, args=(descriptor, rtt_ms / 2000), daemon=True).start()
+    reflector = Process(target=reflect_packets, args=(descriptor, rtt_ms / 2000))
+    reflector.start()
+    CLEANUP.callback(reflector.kill)
     for node in servers:
         config = node.directories[0] / "node.toml"
         config.write_text(config.read_text().replace("api_listen = '127.0.0.1", "api_listen = '0.0.0.0"))
