@@ -15,6 +15,9 @@ final class PatientIds {
   private static final Pattern INVALID_ID =
       Pattern.compile("[^\\p{L}\\p{N}]*+|na|none|\\d(?:[.,]\\d++)?e\\+\\d++");
 
+  /** Either 1 with three decimals, or 1000 with a thousands separator. */
+  private static final Pattern AMBIGUOUS_ID = Pattern.compile("[1-9]\\d{0,2}[.,]000");
+
   /** A declared pattern can use several stack frames for each character. */
   private static final int MAX_MATCHED_LENGTH = 256;
 
@@ -40,6 +43,11 @@ final class PatientIds {
     if (INVALID_ID.matcher(id).matches()) {
       throw new InvalidCellException(
           "the patient id is missing, or a spreadsheet has rounded it as in 1.23E+11");
+    }
+    if (AMBIGUOUS_ID.matcher(CellText.normalizeSpacing(CellText.unwrapText(cell))).matches()) {
+      throw new InvalidCellException(
+          "a patient id such as 1.000 could be 1 or 1000; export ids without decimals or"
+              + " thousands separators");
     }
     return id;
   }
