@@ -12,14 +12,25 @@ import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.RoundOrBuilder;
+import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Assignment;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Refusal;
 
 /** Queries on which group serves a region, and on a regional group's state for each region. */
 public final class Assignments {
+  /** Ends a regional round whose outcome another group decided. */
+  static final Refusal MOVED_REFUSAL =
+      RefusedException.createRefusal(Reason.ROUND_CLOSED, "the region moved to another group");
+
   private Assignments() {}
+
+  /** Returns whether a region left this group during {@code round}, even if it has since returned. */
+  static boolean hasMovedAway(Round round) {
+    return round.getIsReplaced() || round.getRefusal().equals(MOVED_REFUSAL);
+  }
 
   /** Returns the id of the group that serves {@code regionId} under {@code assignment}. */
   public static String getAssigneeId(String regionId, Assignment assignment) {

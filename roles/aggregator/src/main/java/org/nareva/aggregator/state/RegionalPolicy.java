@@ -93,15 +93,18 @@ public final class RegionalPolicy {
     if (national.getRound() > round.getNumber()) {
       return decideOpening(round, inputs).map(Set::of).orElse(Set.of());
     }
+    // Before a move back, after which the round would end as this group's own.
+    if (round.getIsReplaced()
+        && Rounds.isInProgress(round)
+        && Rounds.isAtLeast(getNationalPhase(round, inputs), Phase.PHASE_SEALED)) {
+      return Set.of(createMovedRefusal(round));
+    }
     if (national.getRound() == round.getNumber()
         && !national.getAssignment().equals(round.getAssignment())) {
       return Set.of(createReassignment(round, inputs));
     }
     if (round.getIsReplaced()) {
-      return Rounds.isInProgress(round)
-              && Rounds.isAtLeast(getNationalPhase(round, inputs), Phase.PHASE_SEALED)
-          ? Set.of(createMovedRefusal(round))
-          : Set.of();
+      return Set.of();
     }
     Set<Action> actions = new LinkedHashSet<>();
     long number = round.getNumber();
@@ -242,8 +245,7 @@ public final class RegionalPolicy {
 
   private static Action createMovedRefusal(Round round) {
     return new Action.Propose(
-        Commands.createRefusal(
-            round.getNumber(), Reason.ROUND_CLOSED, "the region moved to another group"));
+        Commands.forRound(round.getNumber()).setRefuse(Assignments.MOVED_REFUSAL).build());
   }
 
   /** An ended round needs no model, but sites recover their spend only once it is committed. */

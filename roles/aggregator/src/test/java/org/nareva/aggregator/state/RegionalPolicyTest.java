@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.aggregator.v1.ChildAnswer;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Open;
@@ -61,6 +63,28 @@ class RegionalPolicyTest {
         Reason.ROUND_CLOSED);
   }
 
+  /** The leader may first see that the national round has ended in the view of the move back. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void roundThatAStandbyFinishedIsNotWastedAfterTheRegionMovesBack(boolean seesEndFirst) {
+    region.openWithSpec(1, 8, 8);
+    region.deliver(0, 1);
+    Assignment.Builder away = Assignment.newBuilder().setNumber(1).setStandbyId("region-1");
+    applyProposals(createView(Phase.PHASE_COLLECTING).setAssignment(away));
+    if (seesEndFirst) {
+      applyProposals(createView(Phase.PHASE_ENDED).setAssignment(away));
+    }
+
+    RoundView.Builder back =
+        createView(Phase.PHASE_ENDED).setAssignment(Assignment.newBuilder().setNumber(2));
+    applyProposals(back);
+    applyProposals(back);
+
+    assertThat(region.getRound().getIsReplaced()).isFalse();
+    assertThat(region.getRound().getPhase()).isEqualTo(Phase.PHASE_ENDED);
+    assertThat(PaidRounds.getWastedRounds(region.getRound()).getCount()).isZero();
+  }
+
   @Test
   void assigneeAwaitsARequiredSitePastTheDeadlineAndAsksForItsPayload() {
     region.openWithSpec(1, 9, 8);
@@ -69,8 +93,7 @@ class RegionalPolicyTest {
         createView(Phase.PHASE_DEADLINE_PASSED)
             .setAssignment(
                 Assignment.newBuilder().setNumber(2).setIsAfterSpec(true).addRequiredSiteIds("c8"));
-    TestRoster.getProposals(decideActions(view))
-        .forEach(command -> region.apply(command.toBuilder()));
+    applyProposals(view);
 
     assertThat(decideActions(view))
         .contains(new Action.RequestHandover(1, "c8"))
@@ -255,6 +278,11 @@ class RegionalPolicyTest {
     for (int index = 0; index < 8; index++) {
       region.deliver(index, 1);
     }
+  }
+
+  private void applyProposals(RoundView.Builder nationalView) {
+    TestRoster.getProposals(decideActions(nationalView))
+        .forEach(command -> region.apply(command.toBuilder()));
   }
 
   private Set<Action> decideActions(RoundView.Builder nationalView, String... silentSites) {
