@@ -54,7 +54,7 @@ final class FaultExecutor {
     Set<String> claimedIds = new HashSet<>();
     for (FaultRecord record : due) {
       List<String> nodeIds =
-          resolver.resolveTarget(record.getFault(), this::isFaulty, claimedIds, context.timeout());
+          resolver.resolveTarget(record.getFault(), this::listActiveFaults, claimedIds, context.timeout());
       if (nodeIds.isEmpty()) {
         record.appendDetail("the group had no leader");
       } else if (!awaitCatchUp(record.getFault(), nodeIds)) {
@@ -215,10 +215,12 @@ final class FaultExecutor {
     return true;
   }
 
-  private boolean isFaulty(String nodeId) {
+  private List<Fault> listActiveFaults(String nodeId) {
     return faults.stream()
-        .filter(record -> record.getFault().action() != Fault.Action.CORRUPT)
-        .anyMatch(record -> record.isActive() && record.getNodeIds().contains(nodeId));
+        .filter(record -> record.isActive() && record.getNodeIds().contains(nodeId))
+        .map(FaultRecord::getFault)
+        .filter(fault -> fault.action() != Fault.Action.CORRUPT)
+        .toList();
   }
 
   private static String formatAction(FaultRecord record) {

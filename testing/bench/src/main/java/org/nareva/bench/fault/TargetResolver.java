@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.nareva.bench.cluster.Cluster;
 import org.nareva.bench.control.NodeEvent;
@@ -61,37 +62,38 @@ final class TargetResolver {
    * Returns the nodes that {@code fault} acts on now. If it needs a leader and none is elected
    * within {@code timeout}, returns none.
    *
-   * @param isFaulty whether a node is under an active fault; it then does not count as a leader
+   * @param listActiveFaults returns the faults that a node is under
    * @param claimedIds nodes that faults on the same trigger will act on
    */
   List<String> resolveTarget(
-      Fault fault, Predicate<String> isFaulty, Set<String> claimedIds, Duration timeout)
+      Fault fault, Function<String, List<Fault>> listActiveFaults, Set<String> claimedIds, Duration timeout)
       throws InterruptedException {
     List<String> candidates = new ArrayList<>(listCandidates(fault.target()));
     if (!(fault.target() instanceof Target.Replicas replicas)
         || replicas.selector() == Target.Selector.ALL) {
       return candidates;
     }
+    Predicate<String> canLead = id -> listActiveFaults.apply(id).stream().noneMatch(Fault::forcesElection);
     if (replicas.selector() == Target.Selector.LEADER) {
-      return awaitLeader(candidates, isFaulty, timeout).stream().toList();
+      return awaitLeader(candidates, canLead, timeout).stream().toList();
     }
-    awaitLeader(candidates, isFaulty, Duration.ZERO).ifPresent(candidates::remove);
+    awaitLeader(candidates, canLead, Duration.ZERO).ifPresent(candidates::remove);
     Collections.shuffle(
         candidates, plan.createRandom("follower", fault.round(), replicas.region().orElse(-1)));
-    candidates.sort(Comparator.comparing(id -> isFaulty.test(id) || claimedIds.contains(id)));
+    candidates.sort(Comparator.comparing(id -> !listActiveFaults.apply(id).isEmpty() || claimedIds.contains(id)));
     // A follower that lags has the backup that is hardest to restore.
     return List.of(
         fault.action() == Fault.Action.RESTORE ? candidates.getLast() : candidates.getFirst());
   }
 
   private synchronized Optional<String> awaitLeader(
-      List<String> replicaIds, Predicate<String> isFaulty, Duration timeout)
+      List<String> replicaIds, Predicate<String> canLead, Duration timeout)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (true) {
       Optional<String> leader =
           replicaIds.stream()
-              .filter(id -> termsByLeaderId.containsKey(id) && !isFaulty.test(id))
+              .filter(id -> termsByLeaderId.containsKey(id) && canLead.test(id))
               .max(Comparator.comparingLong(id -> termsByLeaderId.getOrDefault(id, 0L)));
       if (leader.isPresent() || System.nanoTime() - deadlineNanos >= 0) {
         return leader;

@@ -93,6 +93,21 @@ public record Fault(
     return action == Action.ROLLBACK || options.oldBackup();
   }
 
+  /** Returns whether a leader under this fault cannot replicate, and so must be replaced. */
+  public boolean forcesElection() {
+    return switch (action) {
+      case KILL, PAUSE, ISOLATE, WIPE, ROLLBACK, RESTORE, HANG_DISK -> true;
+      case CORRUPT, SLOW_LINK, SLOW_DISK -> false;
+      case PARTITION ->
+          !options.port().equals("api")
+              && options.peers().stream()
+                  .anyMatch(
+                      peer ->
+                          peer instanceof Target.Replicas
+                              && peer.getGroupId().equals(target.getGroupId()));
+    };
+  }
+
   /** Returns the group whose events fire this fault. Only the national tier unmasks and saves. */
   public String getTriggerGroupId() {
     return trigger instanceof AtPhase(Phase phase)
