@@ -77,8 +77,10 @@ Each round had 16 to 21 additions. The regions' CPU time did not rise, since an 
 
 One further run had 14 regions of 3 replicas, national links of 6 Mbit/s, and every regional leader killed in round 2 and paused in round 3. Both rounds had every site, and no promise broke. But the run failed its expectation in round 4:
 
-- It lacked one region, whose standbys had delivered rounds 2 and 3. Its own group ended both as "moved to another group", counted them as wasted, and then failed its trial upload. That count does not depend on combinations, and is not fixed.
-- It took 325 s, because the trigger of a `corrupt` fault held the national leader for 300 s. The cause of that wait was not established.
+- It lacked one region, whose standbys had delivered rounds 2 and 3. Its own group ended both as "moved to another group", counted them as wasted, and then failed its trial upload. The count skipped a replaced group's round, but the region moved back before the next opening, which cleared that flag on the ended round.
+  The count now also reads the round's refusal, which a replaced group commits before a move back. `RegionalPolicyTest` fails without the fix, in both orders of the national views.
+- It took 325 s, because the trigger of a `corrupt` fault held the national leader for 300 s. That is the deadline plus the grace, for which `bench` waits for a leader. It took no replica under any fault for one, and all three had a slow link.
+  Only a fault that stops replication now excludes a leader. The call timeout of a host is also 300 s, and was a wrong first guess.
 
 ## Round 3 measured the benchmark
 

@@ -42,4 +42,5 @@ The constraint: whether a site takes part, and how it reads other patients' rows
 | A recreated, killed export whose directory then changes | No fix: its inode and times equal those of a correct rename, as above. A partial file at the first start has no earlier state to compare with. |
 
 Of 65 respellings of one export through `records import`, 45 gave the same snapshot, 5 were rejected with their cause, and 10 differed only in a cell's typed text or on purpose.
-Of the other 5, two differ only in text that the encoding normalizes, and three give ids a thousands separator. Those stay distinct, except that `1.000` is the id `1`, as for `250.0` above: the two patients then share one clip norm.
+Of the other 5, two differ only in text that the encoding normalizes, and three give ids a thousands separator. Those stay distinct, but `1.000` was read as the id `1`, so two patients shared one clip norm, and removing one could change the sum by twice that.
+Keeping it as text would instead split the patient of an export that has both `1` and `1.000`. So an id of one to three digits and `.000` or `,000` now skips its row, with the cause. That depends on no other row.
