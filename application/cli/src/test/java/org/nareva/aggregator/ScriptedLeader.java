@@ -123,7 +123,7 @@ public final class ScriptedLeader {
     RoundSpec spec = region.getSpec(round.getSpec());
     ShareBundle.Builder shares = ShareBundle.newBuilder();
     for (Child site : Rounds.getAcceptedChildren(round)) {
-      shares.mergeFrom(region.readShares(site, spec));
+      shares.mergeFrom(region.getChildPayloads().readShares(site, spec));
     }
     int[] total = sumAcceptedPayloads(region, round);
     BlobRef original = putSummary(total, shares.build(), spec);

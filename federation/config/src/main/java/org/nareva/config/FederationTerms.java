@@ -72,7 +72,7 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
         new Privacy(budget, shared.minSites(), shared.floorFraction(), shared.unit()),
         new Schedule(
             period, shared.schedule().deadline(), shared.schedule().grace(), null, null, 0, false),
-        shared.getDefaultTaskDimension(),
+        TaskDimensions.getDefault(shared),
         /* previous= */ null);
   }
 

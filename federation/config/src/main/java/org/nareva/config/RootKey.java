@@ -83,7 +83,8 @@ public final class RootKey {
       List<Member> members,
       RosterDocument additions) {
     if (signer.equals(this)) {
-      return previous.signNext(
+      return RosterSigner.signNext(
+          previous,
           key,
           previous.getRootKeyOrigin(),
           Optional.empty(),
@@ -99,8 +100,15 @@ public final class RootKey {
             .setFirstRosterVersion(previous.getVersion() + 1)
             .build();
     Signed document = Signatures.sign(key, RootKeyChain.DOMAIN, rotation.toByteString());
-    return previous.signNext(
-        signer.key, signer.origin, Optional.of(document), federation, settings, members, additions);
+    return RosterSigner.signNext(
+        previous,
+        signer.key,
+        signer.origin,
+        Optional.of(document),
+        federation,
+        settings,
+        members,
+        additions);
   }
 
   Roster signRoster(String federation, long version, Settings settings, List<Member> members) {
@@ -113,6 +121,6 @@ public final class RootKey {
       Settings settings,
       List<Member> members,
       RosterDocument additions) {
-    return Roster.sign(key, origin, federation, version, settings, members, additions);
+    return RosterSigner.sign(key, origin, federation, version, settings, members, additions);
   }
 }

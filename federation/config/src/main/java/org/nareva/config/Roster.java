@@ -15,8 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
-import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.analysis.Analysis;
 import org.nareva.model.heldout.ModelEvaluation;
@@ -50,8 +48,8 @@ public final class Roster {
   private static final int MAX_NAME_SIZE = 128;
 
   private static final int MAX_TASK_VIEW_COUNT = 256;
-  private static final int FORMAT_VERSION = 2;
-  private static final String DOMAIN = "nareva.roster.v1";
+  static final int FORMAT_VERSION = 2;
+  static final String DOMAIN = "nareva.roster.v1";
 
   private final Signed signed;
   private final ByteString hash;
@@ -260,55 +258,7 @@ public final class Roster {
   }
 
   private Optional<String> computeTaskConflict() {
-    int limit = base.settings.getMaxTaskDimension(settings);
-    try {
-      ConfigException.require(
-          isTaskAuthorized, "no operator of roster %d has signed the task", version);
-      ConfigException.require(
-          settings.dimension() <= limit,
-          "the task's dimension is %d, but the nodes' heaps allow %d",
-          settings.dimension(),
-          limit);
-      requireRosterPatientId();
-      findEvaluation().ifPresent(this::requireModelSizes);
-      findAnalysis().ifPresent(this::requireNoPatientId);
-      settings.requireCalibration(sizeClasses);
-      return Optional.empty();
-    } catch (ConfigException e) {
-      return Optional.of(String.valueOf(e.getMessage()));
-    }
-  }
-
-  /** With another column, such as a visit's id, a release would not bound a patient's effect. */
-  private void requireRosterPatientId() {
-    RecordSchema own = settings.records();
-    if (settings.unit() != PrivacyUnit.PATIENT || own == null) {
-      return;
-    }
-    String expected = findPatientId().orElse(null);
-    ConfigException.require(
-        expected != null && expected.equals(own.patientId()),
-        "the task's records.patient_id is \"%s\", but the roster's is %s",
-        String.valueOf(own.patientId()),
-        expected == null ? "not set" : "\"" + expected + "\"");
-  }
-
-  private void requireModelSizes(ModelEvaluation evaluation) {
-    int limit = base.settings.getMaxTaskDimension();
-    ConfigException.require(
-        evaluation.getRequest().models().stream().allMatch(model -> model.valueCount() <= limit),
-        "an evaluated model may have at most %d values",
-        limit);
-  }
-
-  private void requireNoPatientId(Analysis parameters) {
-    findPatientId()
-        .filter(
-            id -> RecordSchema.findUnlistedColumn(List.of(id), parameters.listColumns()).isEmpty())
-        .ifPresent(
-            id -> {
-              throw new ConfigException("the column \"" + id + "\" is the patient id");
-            });
+    return new TaskValidator(this, base.settings).findConflict();
   }
 
   private void validate() {
@@ -334,75 +284,6 @@ public final class Roster {
           MAX_REGION_SITES);
     }
     settings.requireCalibration(sizeClasses);
-  }
-
-  static Roster sign(
-      Ed25519PrivateKeyParameters rootKey,
-      KeyOrigin origin,
-      String federation,
-      long version,
-      Settings settings,
-      List<Member> members,
-      RosterDocument additions) {
-    return sign(
-        rootKey,
-        additions.toBuilder()
-            .setFederation(federation)
-            .setVersion(version)
-            .setRootKeyOrigin(origin.toField()),
-        settings,
-        members);
-  }
-
-  /**
-   * Signs the roster that follows this one. A new {@code rootKey} needs a {@code rotation}.
-   *
-   * @param additions the new revocations, organizations and standbys, and the emergency flag
-   */
-  Roster signNext(
-      Ed25519PrivateKeyParameters rootKey,
-      KeyOrigin origin,
-      Optional<Signed> rotation,
-      String name,
-      Settings nextSettings,
-      List<Member> nextMembers,
-      RosterDocument additions) {
-    Set<String> removedIds = new TreeSet<>(sites.stream().map(Member::id).toList());
-    nextMembers.forEach(member -> removedIds.remove(member.id()));
-    removedIds.addAll(removedSiteIds);
-    RosterDocument.Builder document =
-        RosterDocument.newBuilder()
-            .setFederation(name)
-            .setVersion(version + 1)
-            .setRootKeyOrigin(origin.toField())
-            .addAllRemovedSiteIds(removedIds)
-            .addAllAncestorHashes(ancestorHashes)
-            .addAncestorHashes(hash)
-            .setHighestEarlierCap(getHighestCap())
-            .setHighestEarlierAllowance(getHighestAllowance())
-            .putAllSiteOrganizations(siteOrganizations)
-            .putAllStandbys(declaredStandbys)
-            .addAllRootKeyRotations(rootKeys.documents())
-            .addAllRootKeyRotations(rotation.stream().toList())
-            .addAllRevocations(revocations)
-            .mergeFrom(additions);
-    return sign(rootKey, document, nextSettings, nextMembers);
-  }
-
-  private static Roster sign(
-      Ed25519PrivateKeyParameters rootKey,
-      RosterDocument.Builder builder,
-      Settings settings,
-      List<Member> members) {
-    RosterDocument document =
-        builder
-            .setFormatVersion(FORMAT_VERSION)
-            .setSettingsJson(Mappers.JSON.writeValueAsString(settings))
-            .addAllMembers(members.stream().map(Member::toMessage).toList())
-            .build();
-    builder.setExcerpt(RosterExcerpt.signExcerpt(rootKey, document));
-    Signed signed = Signatures.sign(rootKey, DOMAIN, builder.build().toByteString());
-    return verify(signed.toByteString(), Signatures.getPublicKey(rootKey));
   }
 
   /** Parses a roster file, which {@code rootPublicKey} or a successor of it must have signed. */
@@ -535,6 +416,14 @@ public final class Roster {
 
   Map<String, String> getSiteOrganizations() {
     return siteOrganizations;
+  }
+
+  List<ByteString> getAncestorHashes() {
+    return ancestorHashes;
+  }
+
+  Map<String, StandbyList> getDeclaredStandbys() {
+    return declaredStandbys;
   }
 
   Set<String> getRemovedSiteIds() {

@@ -49,11 +49,6 @@ public record Settings(
   /** The built-in optimizers hold arrays, and the patient unit's proof bounds its rounding. */
   private static final int MAX_BUILT_IN_OR_PATIENT_DIMENSION = 400_000_000;
 
-  /** The heap of every node suffices for these, whatever the first task is. */
-  private static final int MAX_FILE_TASK_DIMENSION = 1 << 22;
-
-  private static final int MAX_HEAP_TASK_DIMENSION = 1 << 17;
-
   /** In fewer values, the sums of 1,400 sites fit the modulus only with more noise. */
   private static final int MIN_EVALUATION_DIMENSION = 30_000;
 
@@ -228,33 +223,6 @@ public record Settings(
 
   public HospitalOptimizer createHospitalOptimizer() {
     return new HospitalOptimizer(dimension, serverRate, clipNorm, budget.plannedRounds(), records);
-  }
-
-  /** Returns the largest dimension of any task, if these are the settings of the first. */
-  public int getMaxTaskDimension() {
-    return Math.max(dimension, MAX_FILE_TASK_DIMENSION);
-  }
-
-  /**
-   * Returns the limit for {@code task}. Nodes size their heaps for the first task when they start.
-   */
-  int getMaxTaskDimension(Settings task) {
-    if (task.hasOwnModel()) {
-      return getMaxTaskDimension();
-    }
-    boolean hasVectorsOnHeap = optimizer != Optimizer.AVERAGING;
-    return Math.max(hasVectorsOnHeap ? dimension : 0, MAX_HEAP_TASK_DIMENSION);
-  }
-
-  /** Returns the default dimension of a later task without an initial model. */
-  int getDefaultTaskDimension() {
-    return optimizer == Optimizer.AVERAGING ? MAX_HEAP_TASK_DIMENSION : dimension;
-  }
-
-  private boolean hasOwnModel() {
-    return initialModelSha256 != null
-        && optimizer != Optimizer.NEWTON
-        && (records == null || unit == PrivacyUnit.PATIENT);
   }
 
   /** Returns the number of rounds that the budget and max_rounds allow. */

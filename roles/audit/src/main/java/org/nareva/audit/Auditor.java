@@ -26,6 +26,7 @@ import org.nareva.client.ModelReader;
 import org.nareva.client.ModelReader.PublishedVersion;
 import org.nareva.config.Roster;
 import org.nareva.config.Task;
+import org.nareva.config.TaskDimensions;
 import org.nareva.documents.Versions;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Signed;
@@ -76,7 +77,7 @@ public final class Auditor {
     Roster roster = options.roster();
     history =
         new PublishedHistory(
-            reader, options.temporaryDirectory(), roster.getSettings().getMaxTaskDimension());
+            reader, options.temporaryDirectory(), TaskDimensions.getLimit(roster.getSettings()));
     rosters = new TrustedRosters(roster, history);
     stateFile =
         new StateFile(

@@ -34,7 +34,7 @@ final class ResizeCheck {
               client.getStatuses(timeout).values().stream().flatMap(Optional::stream).toList();
         }
       }
-      Optional<String> cause = findObstacle(statuses, lastIds, nextIds);
+      Optional<String> cause = findRefusalCause(statuses, lastIds, nextIds);
       if (cause.isPresent()) {
         throw new IllegalStateException(
             "the replicas of group %s cannot change yet: %s. Nothing is published"
@@ -43,7 +43,7 @@ final class ResizeCheck {
     }
   }
 
-  private static Optional<String> findObstacle(
+  private static Optional<String> findRefusalCause(
       List<ReplicaStatus> statuses, Set<String> lastIds, Set<String> nextIds) {
     Set<String> voterIds =
         statuses.stream()

@@ -58,7 +58,7 @@ final class CommandBatcher {
       payloads.addAll(proposal.payloads());
     }
     byte[] result =
-        LocalReplica.awaitResult(proposer.propose(envelope.build().toByteArray(), payloads));
+        GroupFailures.awaitResult(proposer.propose(envelope.build().toByteArray(), payloads));
     BatchResult results = Rounds.parseCommitted(BatchResult.parser(), ByteString.copyFrom(result));
     return Lists.transform(resultIndexes, results::getResults);
   }

@@ -7,13 +7,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,49 +17,33 @@ import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.AggregatorOptions;
 import org.nareva.aggregator.recovery.RecoveryStatus;
 import org.nareva.aggregator.state.Assignments;
-import org.nareva.aggregator.state.Combinations;
 import org.nareva.aggregator.state.RecoveryGrace;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
-import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
-import org.nareva.client.Blobs;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
 import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
-import org.nareva.documents.PayloadFormat;
 import org.nareva.documents.RoundSpec;
-import org.nareva.documents.SiteHeader;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
-import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
-import org.nareva.protocol.v1.ShareBundle;
-import org.nareva.replication.GroupConfig;
-import org.nareva.replication.NotLeaderException;
 import org.nareva.replication.Payloads;
 import org.nareva.replication.ReplicaGroup;
 import org.nareva.replication.WorkMonitor;
 import org.nareva.storage.BlobId;
 import org.nareva.transport.Channels;
-import org.nareva.transport.Tls;
 
 /**
  * This node's membership of its group: the state, the log and the payloads, in protocol terms. A
  * standby has a further instance for each adopted region; see {@link #createAdoptedView}.
  */
 public final class LocalReplica implements AutoCloseable {
-  /** Reads a payload's file, and throws a {@link RefusedException} if its content is wrong. */
-  @FunctionalInterface
-  public interface PayloadReader<T> {
-    T read(Path file) throws IOException;
-  }
-
   /** Below the timeout of a child's call. Its retry waits for the same proposal. */
   private static final Duration BATCHED_COMMIT_TIMEOUT = Duration.ofSeconds(10);
 
@@ -117,7 +97,7 @@ public final class LocalReplica implements AutoCloseable {
     applied =
         new AppliedState(
             tier, listener, () -> started.get().filter(ReplicaGroup::isLeader).isPresent());
-    group = ReplicaGroup.start(createGroupConfig(config), applied);
+    group = ReplicaGroup.start(GroupConfigs.create(config), applied);
     started.set(Optional.of(group));
     work = group.getHealthProbes().work;
     batcher = new CommandBatcher(group::propose, GroupCommit.MAX_DELAY);
@@ -204,39 +184,8 @@ public final class LocalReplica implements AutoCloseable {
     return group.getPayloads();
   }
 
-  /** Without {@code rehash}, the caller must check the content; see {@link Payloads#getFile}. */
-  public <T> T readPayload(Child child, boolean rehash, PayloadReader<T> reader)
-      throws IOException {
-    BlobId id = Blobs.toId(Rounds.getStoredFile(child));
-    Path file = rehash ? getPayloads().getVerified(id) : getPayloads().getFile(id);
-    try (var _ = work.startOperation(id.size())) {
-      return reader.read(file);
-    }
-  }
-
-  /** If {@code reader} fails, runs it again on a file that has just matched the payload's hash. */
-  public <T> T readOrRepairPayload(Child child, PayloadReader<T> reader) throws IOException {
-    try {
-      return readPayload(child, /* rehash= */ false, reader);
-    } catch (RefusedException | IOException _) {
-      return readPayload(child, /* rehash= */ true, reader);
-    }
-  }
-
-  /** Returns the shares of an accepted child, checked against their signed hashes. */
-  public ShareBundle readShares(Child child, RoundSpec spec) throws IOException {
-    List<Header> headers = SiteHeader.parseAll(child.getOffer().getHeadersList());
-    return readOrRepairPayload(
-        child,
-        file -> {
-          ShareBundle shares =
-              child.hasCombination()
-                  ? PayloadFormat.readShares(
-                      file, child.getSharesOffset(), Combinations.getSharesSize(child, spec))
-                  : PayloadFormat.readShares(file, spec, headers.size());
-          PayloadFormat.verifyShares(shares, spec, headers);
-          return shares;
-        });
+  public ChildPayloads getChildPayloads() {
+    return new ChildPayloads(getPayloads(), work);
   }
 
   /** Returns the spec, checked against this node's roster. The last result is cached. */
@@ -288,13 +237,13 @@ public final class LocalReplica implements AutoCloseable {
     byte[] result;
     if (command.hasRecordHeaders() || !command.getChildId().isEmpty()) {
       result =
-          awaitResult(
+          GroupFailures.awaitResult(
               batcher
                   .propose(command, payloads)
                   .orTimeout(BATCHED_COMMIT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS));
     } else {
       Command stamped = command.toBuilder().setProposedAtMillis(System.currentTimeMillis()).build();
-      result = awaitResult(group.propose(stamped.toByteArray(), payloads));
+      result = GroupFailures.awaitResult(group.propose(stamped.toByteArray(), payloads));
     }
     if (result.length > 0) {
       throw new RefusedException(
@@ -304,7 +253,7 @@ public final class LocalReplica implements AutoCloseable {
 
   /** Returns a state that reflects every commit before this call. */
   public GroupState readLinearizable() throws InterruptedException {
-    awaitResult(group.awaitLinearizable());
+    GroupFailures.awaitResult(group.awaitLinearizable());
     return getState();
   }
 
@@ -320,50 +269,9 @@ public final class LocalReplica implements AutoCloseable {
     }
   }
 
-  /** Maps a failure of the group or its store to the refusal that tells a client to retry. */
-  public static RefusedException convertToRefusal(Throwable failure) {
-    return switch (failure) {
-      case RefusedException refusal -> refusal;
-      case NotLeaderException e -> new RefusedException(Reason.NOT_LEADER, "" + e.getMessage());
-      case TimeoutException _ -> new RefusedException(Reason.BUSY, "the commit is still pending");
-      default -> new RefusedException(Reason.STORAGE_FAILURE, failure.toString());
-    };
-  }
-
   @Override
   public void close() {
     peerChannels.values().forEach(ManagedChannel::shutdownNow);
     group.close();
-  }
-
-  public static <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future)
-      throws InterruptedException {
-    try {
-      return future.get();
-    } catch (ExecutionException e) {
-      throw convertToRefusal(Objects.requireNonNullElse(e.getCause(), e));
-    }
-  }
-
-  private static GroupConfig createGroupConfig(NodeConfig config) {
-    Member self = config.getSelf();
-    return new GroupConfig(
-        self.group(),
-        self.id(),
-        () -> config.getRoster().getReplicas(self.group()).stream().map(Member::id).toList(),
-        config.getRaftListenAddress().toSocketAddress(),
-        peerId ->
-            config
-                .getRaftDialAddress(
-                    config
-                        .getRoster()
-                        .findMember(peerId)
-                        .orElseThrow(() -> new IllegalStateException("the roster omits " + peerId)))
-                .toSocketAddress(),
-        config.getDataDirectory(),
-        Tls.createKeyManager(config),
-        Tls.createTrustManager(
-            config::getRoster,
-            peer -> peer.role() == self.role() && peer.group().equals(self.group())));
   }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import org.nareva.aggregator.group.AppliedState;
+import org.nareva.aggregator.group.GroupFailures;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
@@ -197,7 +198,7 @@ public class RegionalRounds implements RoundRole {
       if (round.getNumber() == number && !Rounds.getChild(round, childId).getAccepted()) {
         throw new RefusedException(Reason.ROUND_NOT_READY, "a move has voided the acceptance");
       }
-      LocalReplica.awaitResult(
+      GroupFailures.awaitResult(
           receipts.forwardAcceptance(number, round.getAssignment().getNumber(), childId));
     } catch (RefusedException e) {
       // The national tier may have listed the site, and opened its next round.

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.group.GroupFailures;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.state.PaidRounds;
 import org.nareva.aggregator.unmasking.KeyHolders;
@@ -86,7 +87,7 @@ final class RoundKeyMonitor {
       CompletableFuture<Boolean> probe =
           Futures.startTask(() -> role.reachesRegion(KeyHolders.KEY_TIMEOUT));
       List<Signed> keys = keyHolders.fetchRoundKeys(round, linger);
-      reachesRegion = LocalReplica.awaitResult(probe);
+      reachesRegion = GroupFailures.awaitResult(probe);
       // A refresh must not drop a holder that has already answered, and is only slow.
       usesShortLinger &= keys.size() < Roster.KEY_HOLDER_COUNT && attempt == 1;
       // Each key missing from the spec is one failure fewer that the round survives, so a holder

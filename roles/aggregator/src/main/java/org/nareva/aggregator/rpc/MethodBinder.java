@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.group.GroupFailures;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.Reason;
@@ -96,7 +96,7 @@ public final class MethodBinder implements BindableService {
       response.onNext(handler.handle());
       response.onCompleted();
     } catch (IOException | NotLeaderException e) {
-      throw LocalReplica.convertToRefusal(e);
+      throw GroupFailures.convertToRefusal(e);
     } catch (InterruptedException e) {
       throw handleInterrupt();
     }

@@ -27,7 +27,9 @@ public final class Assignments {
 
   private Assignments() {}
 
-  /** Returns whether a region left this group during {@code round}, even if it has since returned. */
+  /**
+   * Returns whether a region left this group during {@code round}, even if it has since returned.
+   */
   static boolean hasMovedAway(Round round) {
     return round.getIsReplaced() || round.getRefusal().equals(MOVED_REFUSAL);
   }

@@ -162,7 +162,7 @@ public final class FailureDetector {
     if (nowNanos - gapStartNanos > OUTAGE_MARGIN.toNanos()) {
       children.values().forEach(other -> endOutage(other, gapStartNanos, nowNanos));
     }
-    boolean isNews =
+    boolean hasChanged =
         !child.wasHeard
             || child.suspectedAtNanos.isPresent()
             || nowNanos - lastMessageNanos > getTimeout().toNanos() / 2;
@@ -180,16 +180,16 @@ public final class FailureDetector {
     child.outageEndNanos = OptionalLong.empty();
     child.restartSilence(nowNanos + Math.max(0, child.silentSinceNanos - nowNanos));
     lastMessageNanos = nowNanos;
-    return isNews;
+    return hasChanged;
   }
 
   /** As {@link #recordActivity}, for bytes of an upload. */
   public boolean recordUpload(String childId, long nowNanos) {
-    boolean isNews = recordActivity(childId, nowNanos);
+    boolean hasChanged = recordActivity(childId, nowNanos);
     ChildState child = getChild(childId);
     long previousDiscountNanos = child.getUploadDiscountNanos();
     child.uploadedAtNanos = OptionalLong.of(nowNanos);
-    return isNews || child.getUploadDiscountNanos() > previousDiscountNanos;
+    return hasChanged || child.getUploadDiscountNanos() > previousDiscountNanos;
   }
 
   /** The children that the leader's own outage cut off have their whole timeout to reconnect. */
@@ -203,7 +203,7 @@ public final class FailureDetector {
   /** Records a heartbeat, and returns whether that may change the classification. */
   public boolean recordReport(String childId, ChildReport report, long nowNanos) {
     ChildState child = getChild(childId);
-    boolean isNews =
+    boolean hasChanged =
         !isConnected(child, nowNanos)
             || !report.getCheckIn().equals(child.report.getCheckIn())
             || report.hasCheckIn() != child.report.hasCheckIn()
@@ -211,7 +211,7 @@ public final class FailureDetector {
             || report.getBuiltRound() != child.report.getBuiltRound()
             || report.getHasBlockedDisk() != child.report.getHasBlockedDisk()
             || !report.getProgress().equals(child.report.getProgress());
-    isNews |= recordActivity(childId, nowNanos);
+    hasChanged |= recordActivity(childId, nowNanos);
     Duration interval =
         Comparators.min(
             Duration.ofMillis(report.getIntervalMillis()), Schedule.MAX_HEARTBEAT_INTERVAL);
@@ -219,7 +219,7 @@ public final class FailureDetector {
     child.report = report;
     child.isSubscribed = true;
     child.hasDisconnected = false;
-    return isNews;
+    return hasChanged;
   }
 
   /** Withdraws the child's report. Its timeout stays, since a short outage can close a stream. */

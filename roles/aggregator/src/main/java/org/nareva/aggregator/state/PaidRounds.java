@@ -72,7 +72,9 @@ public final class PaidRounds {
 
   /** Returns a region's wasted rounds, including its current {@code round} once that has ended. */
   public static WastedRounds getWastedRounds(Round round) {
-    if (Rounds.isInProgress(round) || Assignments.hasMovedAway(round) || !GrantPolicy.hasGrants(round)) {
+    if (Rounds.isInProgress(round)
+        || Assignments.hasMovedAway(round)
+        || !GrantPolicy.hasGrants(round)) {
       return round.getWastedRounds();
     }
     return round.hasRefusal()

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.aggregator.group.GroupFailures;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.serving.FileLease;
 import org.nareva.aggregator.serving.FileSource;
@@ -217,7 +218,7 @@ public final class Downloads {
           response.onCompleted();
         }
       } catch (IOException e) {
-        abort(LocalReplica.convertToRefusal(e));
+        abort(GroupFailures.convertToRefusal(e));
       } finally {
         arrays.release(buffer.array());
       }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.nareva.aggregator.group.GroupFailures;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.state.CombinationPlanner;
 import org.nareva.aggregator.state.Rounds;
@@ -79,7 +80,7 @@ final class SummaryQueue {
       pendingCalls.put(regionId, step);
       assignSteps();
     }
-    return LocalReplica.awaitResult(
+    return GroupFailures.awaitResult(
         step.completeOnTimeout(WAIT, POLL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
   }
 

@@ -4,6 +4,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import org.nareva.aggregator.group.GroupFailures;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rounds.ChildMonitor;
 import org.nareva.aggregator.rounds.RoundRole;
@@ -95,7 +96,7 @@ public final class TransferHandlers {
       downloads.start(
           caller.id(), request, (ServerCallStreamObserver<DownloadChunk>) response, onProgress);
     } catch (IOException | InterruptedException e) {
-      throw LocalReplica.convertToRefusal(e);
+      throw GroupFailures.convertToRefusal(e);
     }
   }
 }

@@ -7,12 +7,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.group.GroupFailures;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.state.PayloadSizes;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.client.Blobs;
 import org.nareva.config.Roster;
+import org.nareva.config.TaskDimensions;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;
@@ -40,7 +42,8 @@ final class TrialUploads {
   private PayloadWriter openWriter(String childId, BlobRef content) throws IOException {
     Roster roster = replica.getRoster();
     int siteCount = replica.tier == Tier.NATIONAL ? roster.getSites(childId).size() : 1;
-    long limit = PayloadSizes.computeLimit(roster.getSettings().getMaxTaskDimension(), siteCount);
+    long limit =
+        PayloadSizes.computeLimit(TaskDimensions.getLimit(roster.getSettings()), siteCount);
     if (content.getSize() > limit) {
       throw new RefusedException(
           Reason.MALFORMED,
@@ -113,7 +116,7 @@ final class TrialUploads {
     private void sendRefusal(Exception failure) {
       hasFailed = true;
       closeWriter();
-      response.onError(Refusals.toStatusException(LocalReplica.convertToRefusal(failure)));
+      response.onError(Refusals.toStatusException(GroupFailures.convertToRefusal(failure)));
     }
 
     private void closeWriter() {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import org.nareva.aggregator.group.GroupFailures;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rounds.ChildMonitor;
 import org.nareva.aggregator.rounds.RoundRole;
@@ -96,7 +97,7 @@ final class UploadValidator {
       commitOffer(round, child, offer);
     } else if (offset == 0) {
       // The call that reserved the offer may have failed before the tier above recorded it.
-      LocalReplica.awaitResult(role.recordUpstream(offer));
+      GroupFailures.awaitResult(role.recordUpstream(offer));
     }
     return Reservation.newBuilder()
         .setOffset(offset)
@@ -126,7 +127,7 @@ final class UploadValidator {
       var _ = GroupTransitions.apply(replica.tier, replica.getState(), command);
       CompletableFuture<?> upstreamCommit = role.recordUpstream(offer);
       replica.commit(command);
-      LocalReplica.awaitResult(upstreamCommit);
+      GroupFailures.awaitResult(upstreamCommit);
     } catch (RefusedException e) {
       // A second, different offer must not cancel the reserved one.
       boolean keepsChild = child.hasOffer() || e.getReason() == Reason.CONFLICTING_HEADER;
@@ -194,7 +195,8 @@ final class UploadValidator {
     List<CompletableFuture<Child>> checks =
         regions.stream().map(region -> Futures.startTask(() -> checkShares(region, spec))).toList();
     var _ =
-        LocalReplica.awaitResult(CompletableFuture.allOf(checks.toArray(CompletableFuture[]::new)));
+        GroupFailures.awaitResult(
+            CompletableFuture.allOf(checks.toArray(CompletableFuture[]::new)));
     writer.awaitMajority();
     replica.commit(
         Combinations.createAcceptance(round.getNumber(), regions),
@@ -205,7 +207,7 @@ final class UploadValidator {
 
   /** Shares that match their signed hashes are the region's own, whoever uploaded them. */
   private Child checkShares(Child region, RoundSpec spec) throws IOException, InterruptedException {
-    ShareBundle shares = replica.readShares(region, spec);
+    ShareBundle shares = replica.getChildPayloads().readShares(region, spec);
     try {
       role.checkShares(region.getOffer(), shares, spec);
       return region;
@@ -255,10 +257,12 @@ final class UploadValidator {
     verificationPermits.acquire();
     try {
       if (isVectorValid) {
-        return replica.readShares(child, spec);
+        return replica.getChildPayloads().readShares(child, spec);
       }
       // The child is at fault only if the bytes that fail are the bytes that it sent.
-      return replica.readOrRepairPayload(child, file -> PayloadFormat.verify(file, spec, headers));
+      return replica
+          .getChildPayloads()
+          .readOrRepairPayload(child, file -> PayloadFormat.verify(file, spec, headers));
     } finally {
       verificationPermits.release();
     }

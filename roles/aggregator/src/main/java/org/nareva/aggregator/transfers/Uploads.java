@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.aggregator.group.GroupFailures;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
 import org.nareva.aggregator.state.Rounds;
@@ -378,7 +379,7 @@ final class Uploads {
         if (!(ended.get() || e instanceof RefusedException || e instanceof NotLeaderException)) {
           replica.listener.accept(new AggregatorEvent.StepFailed("Upload from " + childId, e));
         }
-        sendRefusal(LocalReplica.convertToRefusal(e));
+        sendRefusal(GroupFailures.convertToRefusal(e));
       }
     }
 

@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.aggregator.group.GroupFailures;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Child;
@@ -213,7 +214,7 @@ public final class ManifestUnmasking implements AutoCloseable {
                 spec,
                 keyIndex,
                 region.getOffer().getHeadersList(),
-                replica.readShares(region, spec)));
+                replica.getChildPayloads().readShares(region, spec)));
       }
       replies.add(new Unopenable(holder.id(), unopenableSites));
       ApproveRequest request = ApproveRequest.newBuilder().setManifest(manifest).build();
@@ -245,7 +246,7 @@ public final class ManifestUnmasking implements AutoCloseable {
       try {
         return step.run();
       } catch (IOException | RefusedException e) {
-        RefusedException refusal = LocalReplica.convertToRefusal(e);
+        RefusedException refusal = GroupFailures.convertToRefusal(e);
         if (!refusal.isRetryable()) {
           throw refusal;
         }

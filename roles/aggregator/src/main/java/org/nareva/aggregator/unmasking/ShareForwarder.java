@@ -72,7 +72,7 @@ public final class ShareForwarder {
     ShareBatch.Builder batch = ShareBatch.newBuilder().setRound(roundNumber);
     for (Child site : sites) {
       batch.addAllHeaders(site.getOffer().getHeadersList());
-      batch.mergeShares(replica.readShares(site, spec));
+      batch.mergeShares(replica.getChildPayloads().readShares(site, spec));
     }
     return batch.build();
   }

@@ -14,7 +14,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.nareva.aggregator.group.GroupCommit;
-import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.group.GroupFailures;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.ShareDelivery;
 import org.nareva.protocol.v1.ShareDeliveryReply;
@@ -73,7 +73,7 @@ final class ShareQueue {
       return Set.of();
     }
     Set<String> reportedIds =
-        LocalReplica.awaitResult(
+        GroupFailures.awaitResult(
             batches
                 .submit(new Submission(shares, System.nanoTime() + timeout.toNanos()))
                 .copy()

@@ -139,7 +139,10 @@ public final class SummarySender {
       throws IOException, InterruptedException {
     List<CompletableFuture<ByteString>> reads =
         sites.stream()
-            .map(site -> Futures.startTask(() -> replica.readShares(site, spec).toByteString()))
+            .map(
+                site ->
+                    Futures.startTask(
+                        () -> replica.getChildPayloads().readShares(site, spec).toByteString()))
             .toList();
     ByteString shares = ByteString.EMPTY;
     for (Future<ByteString> read : reads) {

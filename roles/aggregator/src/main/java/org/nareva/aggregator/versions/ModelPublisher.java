@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.group.GroupFailures;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.recovery.Certifier;
 import org.nareva.aggregator.state.PolicyClock;
@@ -110,7 +111,7 @@ public final class ModelPublisher {
         Files.write(file, data.toByteArray(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
         fileSize += data.size();
       } catch (IOException e) {
-        throw LocalReplica.convertToRefusal(e);
+        throw GroupFailures.convertToRefusal(e);
       }
     }
 

@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
-import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.group.GroupFailures;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.HeaderBatch;
 import org.nareva.protocol.v1.HeaderBatchReply;
@@ -37,7 +37,7 @@ class HeaderForwarderTest {
     assertThat(firstResult).isNotDone();
     replyAllowed.countDown();
 
-    LocalReplica.awaitResult(CompletableFuture.allOf(firstResult, secondResult));
+    GroupFailures.awaitResult(CompletableFuture.allOf(firstResult, secondResult));
     assertRefused(staleResult, Reason.STALE_TOTAL);
     assertThat(batches)
         .filteredOn(batch -> batch.getRound() == 2)
@@ -59,7 +59,7 @@ class HeaderForwarderTest {
 
   private static void assertRefused(CompletableFuture<?> result, Reason reason) {
     assertThatExceptionOfType(RefusedException.class)
-        .isThrownBy(() -> LocalReplica.awaitResult(result))
+        .isThrownBy(() -> GroupFailures.awaitResult(result))
         .satisfies(refusal -> assertThat(refusal.getReason()).isEqualTo(reason));
   }
 

@@ -59,7 +59,7 @@ public record SpendReconciler(String siteId, Roster roster, long allowance) {
     long knownTotal = state.getMaxTotal();
     long maxTotal = knownTotal;
     long firstRound = open == null ? Long.MAX_VALUE : open.firstRound();
-    // A round that the site saw close may have been the second with its number.
+    // A national restore can reuse round numbers, so ignore closedRound.
     long lastRound = state.withClosedRound(0).getReconciledRound();
     if (unverified.getTotalSpent() > knownTotal) {
       maxTotal = unverified.getTotalSpent();

@@ -54,7 +54,8 @@ final class FaultExecutor {
     Set<String> claimedIds = new HashSet<>();
     for (FaultRecord record : due) {
       List<String> nodeIds =
-          resolver.resolveTarget(record.getFault(), this::listActiveFaults, claimedIds, context.timeout());
+          resolver.resolveTarget(
+              record.getFault(), this::listActiveFaults, claimedIds, context.timeout());
       if (nodeIds.isEmpty()) {
         record.appendDetail("the group had no leader");
       } else if (!awaitCatchUp(record.getFault(), nodeIds)) {

@@ -66,21 +66,27 @@ final class TargetResolver {
    * @param claimedIds nodes that faults on the same trigger will act on
    */
   List<String> resolveTarget(
-      Fault fault, Function<String, List<Fault>> listActiveFaults, Set<String> claimedIds, Duration timeout)
+      Fault fault,
+      Function<String, List<Fault>> listActiveFaults,
+      Set<String> claimedIds,
+      Duration timeout)
       throws InterruptedException {
     List<String> candidates = new ArrayList<>(listCandidates(fault.target()));
     if (!(fault.target() instanceof Target.Replicas replicas)
         || replicas.selector() == Target.Selector.ALL) {
       return candidates;
     }
-    Predicate<String> canLead = id -> listActiveFaults.apply(id).stream().noneMatch(Fault::forcesElection);
+    Predicate<String> canLead =
+        id -> listActiveFaults.apply(id).stream().noneMatch(Fault::forcesElection);
     if (replicas.selector() == Target.Selector.LEADER) {
       return awaitLeader(candidates, canLead, timeout).stream().toList();
     }
     awaitLeader(candidates, canLead, Duration.ZERO).ifPresent(candidates::remove);
     Collections.shuffle(
         candidates, plan.createRandom("follower", fault.round(), replicas.region().orElse(-1)));
-    candidates.sort(Comparator.comparing(id -> !listActiveFaults.apply(id).isEmpty() || claimedIds.contains(id)));
+    candidates.sort(
+        Comparator.comparing(
+            id -> !listActiveFaults.apply(id).isEmpty() || claimedIds.contains(id)));
     // A follower that lags has the backup that is hardest to restore.
     return List.of(
         fault.action() == Fault.Action.RESTORE ? candidates.getLast() : candidates.getFirst());
