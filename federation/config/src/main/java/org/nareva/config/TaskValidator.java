@@ -32,6 +32,7 @@ final class TaskValidator {
           settings.dimension(),
           limit);
       requireRosterPatientId();
+      HeldOutLimits.requireTaskFraction(roster);
       roster.findEvaluation().ifPresent(this::requireModelSizes);
       roster.findAnalysis().ifPresent(this::requireNoPatientId);
       settings.requireCalibration(roster.getSizeClasses());
