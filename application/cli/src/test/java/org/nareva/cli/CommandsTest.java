@@ -92,6 +92,20 @@ class CommandsTest {
     assertThat(result.out()).contains("24 sites in 2 regions");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, true", "0.8, false"})
+  void initWarnsIfTrainingLeavesNoShare(String share, boolean expectsWarning) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("share.toml"),
+            Files.readString(directory.resolve("f.toml")) + "privacy.share = " + share);
+
+    CommandResult result = runCommand("init", file, directory.resolve("share-" + share));
+
+    assertThat(result.status()).as(result.err()).isZero();
+    assertThat(result.out().contains("set privacy.share below 1")).isEqualTo(expectsWarning);
+  }
+
   @Test
   void privacyConvertsInBothDirections() {
     JsonNode forward =

@@ -235,6 +235,11 @@ final class RosterCommand {
     if (!RosterRules.canReachFloor(roster)) {
       out.println("privacy.min_sites exceeds the number of sites, so every round will be refused.");
     }
+    Settings settings = roster.getSettings();
+    if (roster.getVersion() == 1 && settings.records() != null && settings.budget().share() == 1) {
+      out.println(
+          "Training plans the whole cap. To leave some for queries, evaluations and other tasks, set privacy.share below 1 before it starts.");
+    }
     CalibrationForecast.findWarning(roster).ifPresent(out::println);
   }
 

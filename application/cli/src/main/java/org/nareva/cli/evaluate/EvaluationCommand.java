@@ -120,6 +120,12 @@ public final class EvaluationCommand implements Callable<Integer> {
         Path target = directory.resolve("model-" + candidates.size());
         candidates.add(Candidate.obtain(config, name, target, options.getTimeout()));
       }
+      if (baselineName != null
+          && candidates.getFirst().model().digest().equals(candidates.getLast().model().digest())) {
+        throw new IllegalArgumentException(
+            "%s and --against %s have the same weights, so a comparison would waste budget"
+                .formatted(candidateName, baselineName));
+      }
       var evaluation = new EvaluationSettings(selectFraction(candidates), valuesByColumn);
       EvaluationRequest request = createRequest(candidates, records, evaluation);
       RecordSchema evaluated = selectColumns(records, request, evaluation);

@@ -40,27 +40,37 @@ public record TaskPlan(Roster roster, FederationStatus status) {
   /** Returns the fraction of the cap that no task has committed and no site has spent. */
   public double computeFreeShare() {
     double committedShare = status.tasks().stream().mapToDouble(TaskSummary::committedShare).sum();
+    return Math.max(0, 1 - Math.max(committedShare, computeSpentShare()));
+  }
+
+  /** Returns the largest fraction of the cap that a site has spent. */
+  private double computeSpentShare() {
     double epsilon =
         status.sites().stream()
             .mapToDouble(site -> Objects.requireNonNullElse(site.epsilonSpent(), 0.0))
             .max()
             .orElse(0);
     Budget budget = roster.getSettings().budget();
-    double spentShare =
-        epsilon > 0
-            ? Accountant.computeRho(epsilon, budget.delta())
-                / Accountant.convertUnitsToRho(budget.getCap())
-            : 0;
-    return Math.max(0, 1 - Math.max(committedShare, spentShare));
+    return epsilon > 0
+        ? Accountant.computeRho(epsilon, budget.delta())
+            / Accountant.convertUnitsToRho(budget.getCap())
+        : 0;
   }
 
   /** Throws IllegalArgumentException unless further tasks may spend {@code share} of the cap. */
   public void requireFreeShare(double share) {
-    if (share > computeFreeShare() + TOLERANCE) {
-      throw new IllegalArgumentException(
-          "the new share is %s of the cap, but only %s is free; lower it, close a task, or lower privacy.share in the roster"
-              .formatted(formatShare(share), formatShare(computeFreeShare())));
+    double freeShare = computeFreeShare();
+    if (share <= freeShare + TOLERANCE) {
+      return;
     }
+    double spentShare = computeSpentShare();
+    String remedy =
+        share + spentShare > 1 + TOLERANCE
+            ? "sites have spent %s, which no task can have again".formatted(formatShare(spentShare))
+            : "lower it, close a task, or lower privacy.share in the federation file, then run 'nareva roster sign --settings FILE' and 'nareva roster publish'";
+    throw new IllegalArgumentException(
+        "the new share is %s of the cap, but only %s is free; %s"
+            .formatted(formatShare(share), formatShare(freeShare), remedy));
   }
 
   /** Returns the epsilon of a site that has spent {@code share} of the cap. */

@@ -76,7 +76,13 @@ class EvaluationOnRequestTest {
       federation.requireSuccess("model", "publish", file);
       assertThat(federation.runAsOperator("model", "approve", 1).err())
           .contains("shows miscalibration: the mean predicted risk", "in task evaluation-");
-      federation.requireSuccess("model", "approve", 1, "--accept-miscalibration");
+      assertThat(federation.requireSuccess("model", "approve", 1, "--accept-miscalibration").err())
+          .doesNotContain("its AUC");
+      Path baseline = directory.resolve("baseline");
+      federation.requireSuccess("model", "get", "--version=0", "-o", baseline);
+      federation.requireSuccess("model", "publish", baseline);
+      assertThat(federation.requireSuccess("model", "approve", 3, "--accept-miscalibration").err())
+          .containsPattern("In task evaluation-\\w+, its AUC is 0\\.\\d+ below that of");
       federation.requireAudit("audit.json");
 
       Path unnoised = writeWardModel(schema, ModelDescription.Privacy.UNNOISED);
@@ -85,6 +91,8 @@ class EvaluationOnRequestTest {
       assertThat(runEvaluation(federation, 0, "--by", "id=7", "--yes").err())
           .contains("patient id");
       assertThat(runEvaluation(federation, 0, "--by", "age", "--yes").err()).contains("sex=F,M");
+      assertThat(runEvaluation(federation, 99, "--yes").err()).contains("the latest is 4");
+      assertThat(runEvaluation(federation, file, "--against", 1).err()).contains("same weights");
       assertThat(runEvaluation(federation, "newest", "--yes").err()).contains("neither a file");
     }
   }

@@ -46,7 +46,7 @@ class QueryTest {
       assertThat(runQuery(federation, QUERY.replace("\"ward\"", "\"ID\""), "--yes").err())
           .contains("is the patient id");
       assertThat(runQuery(federation, QUERY, "--yes", "--share=0.95").err())
-          .contains("only 90.00% is free");
+          .contains("only 90.00% is free", "nareva roster sign --settings");
       assertThat(federation.fetchJson("national-0", "/v1/tasks")).hasSize(1);
 
       var running =

@@ -21,7 +21,9 @@ enum Population {
   /** Every patient has three equal records. */
   DUPLICATED_RECORDS(3, 0.11),
   /** Half of the records are of patients with 24, and only those are ranked well. */
-  FREQUENT_PATIENTS(3, 0.11);
+  FREQUENT_PATIENTS(3, 0.11),
+  /** The same with 500 records, far more than the count of omitted records can measure. */
+  VERY_FREQUENT_PATIENTS(3, 0.11);
 
   record Row(boolean isPositive, double score, double baselineScore) {}
 
@@ -73,8 +75,9 @@ enum Population {
         }
         yield rows;
       }
-      case FREQUENT_PATIENTS -> {
-        int size = random.nextInt(25) == 0 ? 24 : 1;
+      case FREQUENT_PATIENTS, VERY_FREQUENT_PATIENTS -> {
+        int maxSize = this == FREQUENT_PATIENTS ? 24 : 500;
+        int size = random.nextInt(maxSize + 1) == 0 ? maxSize : 1;
         List<Row> rows = new ArrayList<>();
         while (rows.size() < size) {
           double score = -2.25 + random.nextGaussian();

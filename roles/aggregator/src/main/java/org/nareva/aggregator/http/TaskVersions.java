@@ -28,7 +28,9 @@ public record TaskVersions(VersionSource source) {
       return source.getVersion(known);
     }
     SignedVersion candidate =
-        source.getVersion(taskId.equals(Task.FIRST_ID) ? number : OptionalLong.empty());
+        taskId.equals(Task.FIRST_ID)
+            ? readRecordOrLatest(number)
+            : source.getVersion(OptionalLong.empty());
     if (Versions.isTaskVersion(Versions.parse(candidate.getRecord()), taskId, number)) {
       return candidate;
     }
@@ -51,6 +53,19 @@ public record TaskVersions(VersionSource source) {
           "version " + requested + " does not exist; the latest is " + (numbers.size() - 1));
     }
     return source.getVersion(OptionalLong.of(numbers.get((int) requested)));
+  }
+
+  /** With several tasks, the source's NOT_FOUND would name the chain's number, not the task's. */
+  private SignedVersion readRecordOrLatest(OptionalLong number) throws InterruptedException {
+    try {
+      return source.getVersion(number);
+    } catch (RefusedException e) {
+      if (e.getReason() != Reason.NOT_FOUND
+          || source.listFinalRecords().stream().noneMatch(bytes -> Versions.parse(bytes).hasTask())) {
+        throw e;
+      }
+      return source.getVersion(OptionalLong.empty());
+    }
   }
 
   /**

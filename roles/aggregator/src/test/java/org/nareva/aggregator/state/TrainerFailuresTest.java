@@ -1,6 +1,7 @@
 package org.nareva.aggregator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.Random;
@@ -53,6 +54,17 @@ class TrainerFailuresTest {
             IntStream.range(0, runCount)
                 .map(_ -> findPauseRound(siteCount, budget, siteCount / 10, 1)))
         .containsOnly(NEVER);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 1, 0.1", "10, 0.3, 0.03", "1, 0.01, 0.01"})
+  void roundIsWeightedByItsFractionOfTheWholeCap(
+      int roundCount, double taskShare, double expectedWeight) {
+    var budget = new Budget(3, 1e-6, roundCount, taskShare);
+    Calibration calibration = Calibration.compute(1, 36, 24, budget.getAllowance());
+
+    assertThat(TrainerFailures.readCount(0, 36, calibration, budget).getBudgetShare())
+        .isCloseTo(expectedWeight, within(1e-12));
   }
 
   @Test
