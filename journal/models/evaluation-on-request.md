@@ -71,3 +71,15 @@ An earlier run gave ±0.039 against a forecast of ±0.049. It took the outcome's
 ## Delivery
 
 The models are the evaluation task's version 0, in one file, so signing, copying and auditing needed no new code. That file's length is independent of the release's. It stays downloadable, so an unnoised file is refused as by `model publish`. A site reads only the built-in weights that its rows use.
+
+## A first user's run
+
+A model tester ran `b2970772`, with the first two changes below, on 16 sites of Diabetes 130, with 4,000,000 values and a heavily loaded machine. A query took 17 s, and its counts, rates and means covered the exact values. An evaluation of a file against a version, by gender, took 13 s although the national leader was killed after its task was added, and the ledger that was read had paid once. With 8,000 held-out records, that AUC had a margin of 0.13 against a forecast of 0.08: the forecast took the rate of 0.196 from the file's own noisy evaluation, and the true one is 0.11. The dashboard lists every task, and links to a result's JSON.
+
+| Finding | Change |
+| --- | --- |
+| By default, training spends the whole cap before a user learns that a query needs a share. | `init` and the first `roster sign` say so, and the examples show the key. The default stays 1: `roster sign --settings` gives an omitted key its default, so another would raise the noise of existing federations. |
+| The refusal advised a lower `privacy.share` even after the cap was spent. | It names the roster's commands, which then freed a share on a paused federation, or says that the share is spent. |
+| "The latest is 8" named the chain's number, when `main`'s latest version was 5. | It names the task's. |
+| A version could be compared with itself, for a tenth of the cap. | Equal weights are refused. |
+| If patients with 500 records hold half of them, and only they are ranked well, the AUC's interval covered in 0 of 200 trials. | None: clipping bounds any count of a patient's omitted records. It is a known issue. |

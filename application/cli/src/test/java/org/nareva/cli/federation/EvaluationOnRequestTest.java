@@ -40,7 +40,7 @@ class EvaluationOnRequestTest {
       TaskFederation.joinTask(federation.path, "evaluation-*", "--share", 0.5);
       RecordSchema schema =
           federation.nodes.directory.loadNode(SITE_ID).getRoster().getSettings().records();
-      Path file = writeWardModel(schema, ModelDescription.Privacy.PUBLIC);
+      Path file = writeWardModel(schema, ModelDescription.Privacy.PUBLIC, 1);
       Object[] request = {
         file, "--against", 0, "--by", "age=30,99", "--share", 0.5, "--record-limit", 1
       };
@@ -76,16 +76,18 @@ class EvaluationOnRequestTest {
       federation.requireSuccess("model", "publish", file);
       assertThat(federation.runAsOperator("model", "approve", 1).err())
           .contains("shows miscalibration: the mean predicted risk", "in task evaluation-");
+      Path inverted = writeWardModel(schema, ModelDescription.Privacy.PUBLIC, -1);
+      var _ =
+          requireResult(
+              federation, inverted, "--against=1", "--all-records", "--record-limit=1");
       assertThat(federation.requireSuccess("model", "approve", 1, "--accept-miscalibration").err())
           .doesNotContain("its AUC");
-      Path baseline = directory.resolve("baseline");
-      federation.requireSuccess("model", "get", "--version=0", "-o", baseline);
-      federation.requireSuccess("model", "publish", baseline);
+      federation.requireSuccess("model", "publish", inverted);
       assertThat(federation.requireSuccess("model", "approve", 3, "--accept-miscalibration").err())
-          .containsPattern("In task evaluation-\\w+, its AUC is 0\\.\\d+ below that of");
+          .containsPattern("its AUC is 0\\.\\d+ below that of version 1 of task main");
       federation.requireAudit("audit.json");
 
-      Path unnoised = writeWardModel(schema, ModelDescription.Privacy.UNNOISED);
+      Path unnoised = writeWardModel(schema, ModelDescription.Privacy.UNNOISED, 1);
       assertThat(runEvaluation(federation, unnoised, "--yes").err())
           .contains("must stay at its site");
       assertThat(runEvaluation(federation, 0, "--by", "id=7", "--yes").err())
@@ -146,15 +148,15 @@ class EvaluationOnRequestTest {
     }
   }
 
-  /** It ranks the wards correctly, but its risks are 73% and 50%. */
-  private Path writeWardModel(RecordSchema schema, ModelDescription.Privacy privacy)
+  /** With a {@code weight} of 1 it ranks the wards correctly, but its risks are 73% and 50%. */
+  private Path writeWardModel(RecordSchema schema, ModelDescription.Privacy privacy, float weight)
       throws IOException {
     float[] weights = new float[2000];
     FeatureMap features = FeatureMap.createLogarithmic(weights.length, schema);
-    weights[features.createFeature("ward", Feature.Kind.CATEGORY, "0").index()] = 1;
+    weights[features.createFeature("ward", Feature.Kind.CATEGORY, "0").index()] = weight;
     FloatTensors model =
         new ModelDescription("test", privacy, schema).attachTo(ModelFile.createTensors(weights));
-    return writeTensor(directory.resolve(privacy.name()), "weights", weights, model.metadata());
+    return writeTensor(directory.resolve(privacy.name() + weight), "weights", weights, model.metadata());
   }
 
   private static Path writeTensor(
