@@ -78,8 +78,7 @@ class EvaluationOnRequestTest {
           .contains("shows miscalibration: the mean predicted risk", "in task evaluation-");
       Path inverted = writeWardModel(schema, ModelDescription.Privacy.PUBLIC, -1);
       var _ =
-          requireResult(
-              federation, inverted, "--against=1", "--all-records", "--record-limit=1");
+          requireResult(federation, inverted, "--against=1", "--all-records", "--record-limit=1");
       assertThat(federation.requireSuccess("model", "approve", 1, "--accept-miscalibration").err())
           .doesNotContain("its AUC");
       federation.requireSuccess("model", "publish", inverted);
@@ -156,7 +155,8 @@ class EvaluationOnRequestTest {
     weights[features.createFeature("ward", Feature.Kind.CATEGORY, "0").index()] = weight;
     FloatTensors model =
         new ModelDescription("test", privacy, schema).attachTo(ModelFile.createTensors(weights));
-    return writeTensor(directory.resolve(privacy.name() + weight), "weights", weights, model.metadata());
+    return writeTensor(
+        directory.resolve(privacy.name() + weight), "weights", weights, model.metadata());
   }
 
   private static Path writeTensor(

@@ -61,7 +61,8 @@ public record TaskVersions(VersionSource source) {
       return source.getVersion(number);
     } catch (RefusedException e) {
       if (e.getReason() != Reason.NOT_FOUND
-          || source.listFinalRecords().stream().noneMatch(bytes -> Versions.parse(bytes).hasTask())) {
+          || source.listFinalRecords().stream()
+              .noneMatch(bytes -> Versions.parse(bytes).hasTask())) {
         throw e;
       }
       return source.getVersion(OptionalLong.empty());
