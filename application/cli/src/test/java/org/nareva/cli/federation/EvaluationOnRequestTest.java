@@ -56,7 +56,7 @@ class EvaluationOnRequestTest {
               .filter(id -> EvaluationSettings.DEFAULT.isHeldOut("" + id))
               .count();
       assertThat(findEstimate(result, "records", "all").asDouble())
-          .isCloseTo(8.0 * heldOutCount, within(20.0));
+          .isCloseTo(8.0 * heldOutCount, within(12.0));
       assertThat(findEstimate(result, "auc", "all").asDouble()).isCloseTo(WARD_AUC, within(0.1));
       assertThat(findEstimate(result, "baseline_auc", "all").asDouble())
           .isCloseTo(0.5, within(0.02));
