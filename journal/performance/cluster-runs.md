@@ -99,10 +99,7 @@ In round 1 most regions waited for a straggler, and so sealed together: their su
 Shortening the period from 300 to 240 s was a mistake. Each later round opened within 8 s of the previous version, so every site fetched and applied its delta inside the round.
 A contribution cost its site 5.6 CPU seconds, and its region 5.1.
 
-## `all-hospitals.json` with combined summaries
+## With combined summaries
 
-Do regions that add each other's summaries shorten the path from the last seal to a reader, as the model predicts, and what is last then?
-
-## `transformer.json` with combined summaries
-
-With its own period of 300 s, does the round now meet 200 s?
+Do regions that add each other's summaries shorten the path from the last seal to a reader, and does `transformer.json` then meet 200 s at its own period? [Where the time goes](where-the-time-goes.md) has these runs, which used 950 core-hours.
+Without a national failover, the last summary followed the last seal by 3 to 9 s in `transformer.json`, where 65 s had been the worst case, and by 0.7 to 1.4 s in `all-hospitals.json`.

@@ -413,3 +413,33 @@ On 3 machines each, 24 seeds passed on `84f9553`, and 21 others on `e36c834`; no
 Neither checker had a finding, and all 70 rounds were saved with every eligible site.
 So were all 70 of a second run, with 24 power losses at random times; two of those hit whole regions in mid-upload, and restarted uploads.
 On `dc68445`, a third run with fewer faults passed, and so did the 23 workloads in `workloads/review/`, each on 3 hosts.
+
+## Before combined summaries
+
+Commit `95bf2678` ran them on [97 hosts](../../docs/benchmark.md#several-hosts): 5 national and 20 site hosts of 8 cores, and 72 regional hosts of 4. All that a national host sends is delayed by 20 ms, and a regional host by 1 ms.
+The network is a user-space tunnel that uses the machines' cores. The machines' speeds differ by up to a factor of 2, and the slowest decides a round. Every round included every eligible site.
+
+| Workload, with a period of 25 or 30 s | Required | Rounds, s |
+| --- | --- | --- |
+| `main.json`, two runs | 9 s | **11.3, 11.1, 11.3**; **11.5, 10.5, 9.7** |
+| The same on slower machines | 9 s | **19.7, 14.0, 13.9, 13.8, 17.4** |
+| `main-degraded.json`, on those | 12 s | **19.8, 17.2, 15.5, 13.8, 14.1** |
+
+In the first two runs, a contribution cost its site 0.20 to 0.21 CPU seconds, and its region's three replicas 0.21 to 0.22. A site moved 6.1 MB a round. Peak memory was 336 MiB for a regional replica, and 661 for a national one.
+
+Each run had an otherwise idle AMD EPYC machine of 32 cores. Commit `7b66b207` and 0.4.3 ran the first 2 rounds of `main.json` alternately, with its period of 60 s. The machine is saturated throughout a round.
+
+| Figure, for each of three runs | Required | 0.4.3 | `7b66b207` |
+| --- | --- | --- | --- |
+| Worst round, s | A third | 70.3, 65.5, 72.5 | **43.1, 40.3, 48.1** |
+| CPU of all nodes, s | Half | 2,760, 2,738, 2,817 | **1,592, 1,513, 1,577** |
+| Of that, regions | | 1,555, 1,588, 1,651 | 802, 761, 796 |
+| Of that, sites | | 1,018, 958, 962 | 570, 545, 565 |
+
+Part of that gain is the benchmark's: its dropped sites no longer keep connecting.
+
+| Figure, for each of three runs | Commit | Required | Measured |
+| --- | --- | --- | --- |
+| `tenth.json` with 3 rounds and a period of 14 s, worst round | `bc16441b` | 8 s | 7.34, 7.32, 7.39 s |
+| `region.json`, a site's CPU for a contribution | `bc16441b` | 120 ms | **168, 167, 173 ms** |
+| `overload.json`: 5,004 sites, started on 32 cores and then limited to 14, worst round | `880f5029` | 30 s | **83, 62, 51 s**, each the first; later rounds 26 to 75 s |

@@ -76,3 +76,55 @@ The slots save CPU and bytes, but **no gain in time is shown**: equal runs varie
 The guess that discarded windows were the whole cause was wrong.
 
 Serving the lowest offset first was rejected on paper. With more sites than slots, each new upload would starve the nearly complete ones, whose slots the others wait for.
+
+## `main.json` again, at `80b3a829`
+
+This has both changes, [combined summaries](combined-summaries.md), and a benchmark that no longer blocks a faulted group at each acceptance. The hosts differ: 75 regional of 6 cores, and 100 for sites of 4. So the two tables do not isolate the code's gain.
+The rounds took **10.2, 9.8 and 9.0 s**, or 1.4, 1.4 and 1.3 times the limit. A second run took 10.9, 9.6 and 8.7 s.
+
+| Phase, s from the opening | Half | 90% | Last |
+| --- | --- | --- | --- |
+| Sites have trained and noised | 0.6, 0.4, 0.4 | 1.1, 1.0, 1.0 | 1.5, 1.5, 1.1 |
+| Sites have masked and paid | 0.9, 0.8, 0.7 | 1.1, 1.0, 1.0 | 1.6, 1.6, 1.2 |
+| Sites have reserved | 1.6, 1.4, 1.4 | 1.7, 1.5, 1.4 | 2.0, 1.9, 1.8 |
+| Sites have receipts | 4.3, 3.8, 3.8 | 6.8, 5.9, 6.6 | 7.6, 8.1, 8.0 |
+| Regions offer their sums | 6.4, 6.0, 5.9 | 7.0, 6.3, 6.4 | 7.6, 8.1, 7.9 |
+| The national tier has every sum | | | 8.5, 8.8, 8.2 |
+| The version is saved | | | 9.4, 9.1, 8.6 |
+| A reader has it | | | 10.2, 9.8, 9.0 |
+
+From the reservation to the receipt, the median site took 2.7, 2.4 and 2.5 s, and the slowest 1% at least 5.8, 5.3 and 6.5 s.
+
+| Round 2 until 90% have receipts: the median host; the highest | Computing | Stolen | A task waits for a core | For the disk | Sent, MB/s |
+| --- | --- | --- | --- | --- | --- |
+| Sites | 15; 24% | 1; 47% | 6; 31% | 0; 3% | 12; 13 |
+| Regions | 10; 37% | 2; 54% | 3; 33% | 1; 2% | 0; 113 |
+| National | 12; 26% | 3; 19% | 3; 6% | 0; 1% | 0; 5 |
+
+The last were all sites of one small region in round 1, the stragglers whose leader was killed at 5.0 s in round 2, and the region of 133 as a whole in round 3.
+
+## The large workloads
+
+| Half; 90%; last, s | Sites have paid | Sites have receipts | Regions offer | A reader has it | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| `transformer.json` at `80b3a829`, round 1 | 10; 17; 52 | 55; 109; 285 | 146; 158; 285 | 302 | One host led two regions, lost 55 to 60% of its time to the hypervisor, and sent 55 to 95 MB/s |
+| Round 2 | 35; 54; 98 | 73; 102; 240 | 178; 218; 240 | 247 | Round 1 overran the period, so stragglers fetched their deltas first |
+| Round 3 | 6; 12; 28 | 51; 81; 161 | 143; 153; 161 | 209 | The sums of 50 regions took 44 s, with a national failover among them |
+| Round 1 at `408ad43c` | 9; 17; 36 | 57; 90; 176 | 146; 160; 176 | 185 | A straggler whose upload was interrupted |
+| `all-hospitals.json` at `408ad43c`, round 1 | | 7.0; 10.1; 17.5 | 8.5; 10.9; 17.6 | 20.4 | All sites of a few regions; host samples were not fetched |
+| Round 3 | | 6.5; 9.1; 22.6 | 7.9; 10.2; 22.8 | 26.8 | The same, with a national failover at 10.6 s |
+
+The limit of `transformer.json` is about 140 s: 4 CPU seconds of a site, 132 s of a straggler's link, and 4 s to derive the version. Until 90% had receipts, the median site host computed 22 to 34% of the time, and the median regional host 19 to 21%.
+An earlier run of `all-hospitals.json`, at `7c9c6c45` on 149 hosts, took 19.8, 13.1 and 20.7 s. Each regional host there has 11 replicas, and the busiest waited for a core 60 to 67% of the time.
+
+**Steal time during uploads.** It had not counted once an upload was reserved, which suits rounds of 10 s. It now counts again after 20 s without an acceptance (`StealTransferPolicy`).
+On the same hosts, round 1 then took 185 s instead of 302. **That gain cannot be credited to the rule:** it moved one leader, after 45 s, and that region was not among the last. The hypervisor's load had changed too.
+
+## What stands in the way
+
+| Workload | Obstacle | Measurement |
+| --- | --- | --- |
+| `main.json`, 9 s | The site timeout and a failover put the last seal at 7.5 to 9.0 s. Then come a summary's upload, several calls to the key holders and the read, each over 20 ms links, and cold in round 1. | Seal to reader: 1.1 to 2.7 s |
+| `main-degraded.json`, 12 s | Sites that share a host train until 3 to 5 s, and a paused leader of the largest region makes it send again. | Last receipts at 8.6 to 13.4 s |
+| `all-hospitals.json`, 15 s | Probably the slowest of 80 shared regional hosts. A host for each of the 900 replicas needs more cores than were available. | 90% of the regions finish by 11 s |
+| One machine | [The disk, then a flat CPU profile](waiting-sites.md) | 22 GB of fsynced writes a round |
