@@ -33,6 +33,7 @@ Each is one run. `run.py` is the independent recorder. `bench` uses the project'
 | `bench`: 17 sites, a dense model of 30,000,000 values, 4 rounds | `04a10286` | 8: a regional leader killed, a region isolated and the national leader paused in mid-upload; leaders and a whole region killed after the seal; the national leader wiped while unmasking, and killed after saving | Passed. Every eligible site was in every version, and no upload resent over 1.5 MiB. |
 | `bench`: regions of 200 and 8 sites, 500,000 values, 5 rounds | `04a10286` | 5: the large region's leader killed with 100 partial uploads, then paused, isolated and wiped; all its replicas killed, so that a standby finished | Passed, with every eligible site. |
 | `run.py --scenario tasks --duration-s 170` | `9c6543c1` | 24 | 59 versions, 1,047 contributions, 41,000 reads. **`T5` failed**, and nothing else. |
+| The same after the fix, with `--seed 2 --duration-s 125` | `0184fcd9` | 12 | 46 versions, 1,074 contributions. The second competing addition was refused. Only `O10` failed, by an error of the checker: see the limits. |
 | `run.py --scenario combinations --duration-s 300` | `33644fb0` | 9 pauses and partitions of the adding region, the added one or the national leader: 2 during a download, 2 after an addition and 5 at the acceptance | Passed: 26 rounds, each with all 120 sites, with 53 additions and 8 moves to or from standbys. |
 | The same, with `--seed 836 --duration-s 215`. The seed was chosen to start with kills. | `0184fcd9` | 8, of which 4 were kills: 4 during a download and 4 after an addition | Passed: 20 rounds, each with all 120 sites, with 48 additions and 6 moves. |
 | `run.py --scenario readers --duration-s 1` | `33644fb0` | 7 revocations, with old and empty disks, replicas that were down, a restored region, a restored national group, and a restart of all | 38,136 requests. Only the documented exception served a revoked token. **`O10` failed** once. |
@@ -60,7 +61,9 @@ This is the exception in read-api.md, and [a deliberate choice](../enrolment/nam
 ## Limits of this check
 
 - `combinations` has 27 cases, and a case takes 30 s. The two runs covered 15. At the acceptance, the round often ended before the fault could matter.
-- `tasks` was not repeated after the fix, nor after its additions were slowed down. It had no loss of the whole national group, and no refused round, so `T3` never saw a paid query that was retried.
+- `tasks` never lost the whole national group, and no paid query's round is known to have been refused, so `T3` saw only repeated commands.
+- The recorder expected a stored optimizer state at every 32nd record, but the product stores one at every 32nd version of a task. Record 32 was `main`'s version 8. The recorder now counts as the product does; that change was neither run nor reviewed.
+- Of two identical `evaluate` commands at once, the later exits with "already exists". It spends nothing, and a repetition prints the result.
 - An evaluation's record count and observed rate are compared with the truth, but not its AUC.
 - The scenarios `mixed`, `restores`, `key_holders` and `standbys` were not repeated in this check.
 - The first planted `T2` added 1% of a query's cost, and the checker did not report it, since that still fitted the share. It now exceeds the share by 0.1%.

@@ -350,9 +350,13 @@ class Observer:
     def list_missing_files(self, node, last_number):
         """Returns the stored files of versions up to last_number that a national replica's disk lacks or has damaged."""
         missing = []
+        task_versions = {version["version"]: version["task_version"] for version in list(self.versions.values())}
         for number, files in sorted(self.record_files.items()):
+            task_versions.setdefault(number, number)
             derived = (
-                ("weights", "aggregate") + (("optimizer_state",) if number % 32 else ()) if "manifest" in files else ()
+                ("weights", "aggregate") + (("optimizer_state",) if task_versions[number] % 32 else ())
+                if "manifest" in files
+                else ()
             )
             for name, file in files.items() if number <= last_number and number not in self.lost_numbers else ():
                 path = node.data / "payloads" / file
