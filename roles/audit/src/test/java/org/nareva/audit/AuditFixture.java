@@ -18,7 +18,7 @@ import org.nareva.client.ModelReader;
 import org.nareva.client.ReadEndpoints;
 import org.nareva.config.FederationDirectory;
 import org.nareva.config.Roster;
-import org.nareva.config.RosterSigner;
+import org.nareva.config.TestRootKey;
 import org.nareva.documents.testing.TestFederation;
 import org.nareva.storage.ProgressListener;
 
@@ -66,12 +66,12 @@ abstract class AuditFixture {
     try (var reader =
         new ModelReader(
             new ReadEndpoints(List.of(api.getUri()), Duration.ofMinutes(1)),
-            RosterSigner.getRootPublicKey(federationDirectory))) {
+            TestRootKey.getRootPublicKey(federationDirectory))) {
       return Auditor.verifyHistory(
           reader,
           new Auditor.Options(
               roster,
-              RosterSigner.getRootPublicKey(federationDirectory),
+              TestRootKey.getRootPublicKey(federationDirectory),
               getStateFile(),
               Files.createTempDirectory(directory, "downloads"),
               capOverride,

@@ -19,7 +19,7 @@ import org.nareva.audit.ViolationException.Rule;
 import org.nareva.client.UnavailableException;
 import org.nareva.config.FederationDirectory;
 import org.nareva.config.Roster;
-import org.nareva.config.RosterSigner;
+import org.nareva.config.TestRootKey;
 import org.nareva.documents.testing.TestFederation;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.ModelFile;
@@ -86,8 +86,8 @@ class AuditorTest extends AuditFixture {
   void loweredEpsilonKeepsTheHighestEarlierCapAcrossAudits() throws Exception {
     Roster first = federation.getRoster();
     double epsilon = first.getSettings().budget().epsilon();
-    Roster raised = RosterSigner.signWithEpsilon(federationDirectory, first, 2, 2 * epsilon);
-    Roster lowered = RosterSigner.signWithEpsilon(federationDirectory, first, 3, epsilon / 2);
+    Roster raised = TestRootKey.signWithEpsilon(federationDirectory, first, 2, 2 * epsilon);
+    Roster lowered = TestRootKey.signWithEpsilon(federationDirectory, first, 3, epsilon / 2);
     history.publishRound(round -> round.roster = raised);
     runAudit();
 
@@ -139,7 +139,7 @@ class AuditorTest extends AuditFixture {
 
   @Test
   void acceptsANewerRosterButNoReturnToAnOlderOne() throws Exception {
-    Roster next = RosterSigner.signVersion(federationDirectory, federation.getRoster(), 2);
+    Roster next = TestRootKey.signVersion(federationDirectory, federation.getRoster(), 2);
     history.publishRound(round -> round.roster = next);
     assertThat(runAudit().state().getVersions().getLast().rosterVersion()).isEqualTo(2);
     history.publishRound(_ -> {});
@@ -152,7 +152,7 @@ class AuditorTest extends AuditFixture {
     var other = new TestFederation(otherPath, DIMENSION, 8, List.of(8));
     assertThat(other.getRoster().getFederation()).isEqualTo(federation.getRoster().getFederation());
     Roster forged =
-        RosterSigner.signVersion(new FederationDirectory(otherPath), federation.getRoster(), 2);
+        TestRootKey.signVersion(new FederationDirectory(otherPath), federation.getRoster(), 2);
     history.publishRound(round -> round.roster = forged);
     assertViolation(2, Rule.ROSTER, "not signed by root_public_key");
 

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.config.FederationDirectory;
-import org.nareva.config.RosterSigner;
+import org.nareva.config.TestRootKey;
 import org.nareva.documents.testing.TestFederation;
 import org.nareva.protocol.Hashes;
 
@@ -45,7 +45,7 @@ class LargeAuditTest {
                         "../../bin/nareva",
                         "audit",
                         "--roster=" + layout.getRosterFile(),
-                        "--root-key=" + Hashes.toHex(RosterSigner.getRootPublicKey(layout)),
+                        "--root-key=" + Hashes.toHex(TestRootKey.getRootPublicKey(layout)),
                         "--url=" + api.getUri(),
                         "--state=" + directory.resolve("state-" + run % RUN_COUNT),
                         "--max-epsilon=1000"))

@@ -24,7 +24,7 @@ import org.nareva.config.NodePlan.Endpoint;
 import org.nareva.config.RootKey;
 import org.nareva.config.Roster;
 import org.nareva.config.RosterDraft;
-import org.nareva.config.RosterSigner;
+import org.nareva.config.TestRootKey;
 import org.nareva.documents.VersionSignatures;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.ServerOptimizer;
@@ -93,7 +93,7 @@ class SignatureAuditTest extends AuditFixture {
 
   @Test
   void doesNotReturnToTheKeysOfAnOlderRoster() throws Exception {
-    Roster newerRoster = RosterSigner.signVersion(federationDirectory, federation.getRoster(), 2);
+    Roster newerRoster = TestRootKey.signVersion(federationDirectory, federation.getRoster(), 2);
     serveCertifiedRoster(newerRoster);
     editSignedRecord("latest", signed -> signed.setRosterVersion(2));
     assertThat(runAudit().newVersionCount()).isEqualTo(2);
@@ -216,7 +216,7 @@ class SignatureAuditTest extends AuditFixture {
 
   @Test
   void servedDraftGivesNoVerdictAndIsNotStored() throws Exception {
-    Roster draft = RosterSigner.signVersion(federationDirectory, federation.getRoster(), 2);
+    Roster draft = TestRootKey.signVersion(federationDirectory, federation.getRoster(), 2);
     Files.write(history.getFile("roster"), draft.toBytes().toByteArray());
     editSignedRecord("latest", signed -> signed.setRosterVersion(2));
 
@@ -244,7 +244,7 @@ class SignatureAuditTest extends AuditFixture {
     Roster rotated = signNextRoster(draft -> draft.rotateRootKey(newKey));
     assertThat(runAuditWith(rotated).newVersionCount()).isEqualTo(2);
 
-    Roster forged = RosterSigner.signVersion(federationDirectory, federation.getRoster(), 3);
+    Roster forged = TestRootKey.signVersion(federationDirectory, federation.getRoster(), 3);
     serveCertifiedRoster(forged);
     editSignedRecord("latest", signed -> signed.setRosterVersion(3));
 
@@ -280,7 +280,7 @@ class SignatureAuditTest extends AuditFixture {
 
   @Test
   void publishedRosterReplacesAStoredDraft() throws Exception {
-    Roster discarded = RosterSigner.signVersion(federationDirectory, federation.getRoster(), 2);
+    Roster discarded = TestRootKey.signVersion(federationDirectory, federation.getRoster(), 2);
     assertThat(runAuditWith(discarded).newVersionCount()).isEqualTo(2);
     // The other tests share federationDirectory, so the keys are renewed in a copy.
     var copy = new FederationDirectory(directory.resolve("copy"));
@@ -311,7 +311,7 @@ class SignatureAuditTest extends AuditFixture {
 
   @Test
   void publishedRosterWithANewMachineReplacesAStoredDraft() throws Exception {
-    Roster discarded = RosterSigner.signVersion(federationDirectory, federation.getRoster(), 2);
+    Roster discarded = TestRootKey.signVersion(federationDirectory, federation.getRoster(), 2);
     assertThat(runAuditWith(discarded).newVersionCount()).isEqualTo(2);
     Path machine = directory.resolve("machine");
     NodePlan plan =
@@ -323,7 +323,7 @@ class SignatureAuditTest extends AuditFixture {
             Endpoint.allocateLoopback().listenAddress());
     Path request =
         NodeDirectory.create(
-            machine, null, plan, RosterSigner.getRootPublicKey(federationDirectory));
+            machine, null, plan, TestRootKey.getRootPublicKey(federationDirectory));
     Roster published = signNextRoster(draft -> draft.replaceMember(EnrolmentRequest.read(request)));
     serveCertifiedRoster(published);
     Files.write(NodeDirectory.open(machine).getRosterFile(), published.toBytes().toByteArray());

@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Uses a test federation's root key, which only this package can read. */
-public final class RosterSigner {
-  private RosterSigner() {}
+public final class TestRootKey {
+  private TestRootKey() {}
 
   public static ByteString getRootPublicKey(FederationDirectory directory) {
     return Signatures.getPublicKey(PemFiles.readSigningKey(directory.getRootKeyFile()));
