@@ -33,7 +33,8 @@ Independent model testers [checked recorded histories](reviews/final-history-che
 A model reviewer [read the new privacy and authentication code and the changed checkers](reviews/review-queries-and-identities.md). They fixed a privacy defect in the evaluation of own models, shares that concurrent commands could overcommit, and a launcher that wrote relative paths to the wrong directory.
 Of the regression cases, 103 hold and `known/18-power-loss` fails as expected, at `fbb156a4` and `9c6543c1`.
 
-FINAL_CHECKS
+On `eb539ad0`, after which only Markdown changed, `.ci/run` passed in under 15 minutes on a loaded machine. With the same product code, the history scenarios `tasks`, `mixed`, `restores` and `key_holders` passed, and caught every planted error.
+So did the five `federation_cases.py`. The five outage cases of a lost region or majority ended with every site, no wasted release and no operator.
 
 ## Not run
 

@@ -83,3 +83,16 @@ One run each on E, with 144 s of steal time in 109 s: `tenth.json` took 6.8, 7.4
 
 On a sixth machine, with 166 to 403 s of steal time in each run, `c4378933` and `9c6543c1` ran `region.json` alternately. A region took 139, 125 and 130 ms against 126, 131 and 121, and a site 207, 179 and 191 against 181, 191 and 177.
 So these changes show no effect without an overload, and the required 90 and 120 ms are missed.
+
+## The last comparison with 0.4.3
+
+`50c8c4a3` and `408ad43c` ran the first 2 rounds of `main.json` alternately on one machine of 32 cores. All six runs kept every promise and included every eligible site. They show no difference in time, because only the last had its cores.
+
+| In this order | Rounds, s | CPU of all nodes, s | Its cores' wait for the host, s |
+| --- | --- | --- | --- |
+| 0.4.3 | 86, 97 | 3,347 | 2,716 |
+| `408ad43c` | 110, 85 | 3,651 | 4,471 |
+| 0.4.3 | 115, 97 | 4,576 | 2,703 |
+| `408ad43c` | 67, 77 | 2,655 | 3,524 |
+| 0.4.3 | 100, 55 | 2,817 | 1,865 |
+| `408ad43c` | 40, 51 | 1,785 | 5 |
