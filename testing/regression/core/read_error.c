@@ -1,0 +1,1 @@
+../losses/read_error.c
