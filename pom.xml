@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.nareva</groupId>
   <artifactId>nareva</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <name>Nareva</name>
   <description>Tiered federated training with nested secure aggregation.</description>

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * checks the other's, because protocol version 1 neither states nor checks one.
  */
 final class ProtocolVersion {
-  private static final int CURRENT = 6;
+  private static final int CURRENT = 7;
   private static final Metadata.Key<String> HEADER =
       Metadata.Key.of("nareva-protocol", Metadata.ASCII_STRING_MARSHALLER);
   private static final Logger LOGGER = LoggerFactory.getLogger(ProtocolVersion.class);

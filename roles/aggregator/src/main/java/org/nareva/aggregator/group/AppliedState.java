@@ -119,7 +119,7 @@ public final class AppliedState implements ReplicatedState {
       ByteString entry = ByteString.copyFrom(bytes);
       Command command = Rounds.parseCommitted(Command.parser(), entry);
       Command first = command.getBatchCount() == 0 ? command : command.getBatch(0);
-      if (first.getFormatVersion() < Commands.FORMAT_VERSION) {
+      if (first.getFormatVersion() < Commands.OLDEST_FORMAT_VERSION) {
         applyOldEntry(entry);
         return new byte[0];
       }
@@ -179,6 +179,7 @@ public final class AppliedState implements ReplicatedState {
       var _ =
           applyCommand(
               Commands.createSeal(command.getRound()).toBuilder()
+                  .setFormatVersion(command.getFormatVersion())
                   .setProposedAtMillis(command.getProposedAtMillis())
                   .build());
     }
@@ -194,10 +195,11 @@ public final class AppliedState implements ReplicatedState {
   public void restoreSnapshot(byte[] snapshot) {
     ByteString bytes = ByteString.copyFrom(snapshot);
     GroupState state = Rounds.parseCommitted(GroupState.parser(), bytes);
-    hasCurrentFormat = state.getFormatVersion() >= Commands.FORMAT_VERSION;
+    hasCurrentFormat = state.getFormatVersion() >= Commands.OLDEST_FORMAT_VERSION;
     if (hasCurrentFormat) {
       GroupTransitions.requireFormatVersion(state.getFormatVersion());
       oldLog = null;
+      state = state.toBuilder().setFormatVersion(Commands.FORMAT_VERSION).build();
     } else {
       oldLog = OldLog.create(tier);
       oldLog.restoreSnapshot(bytes);

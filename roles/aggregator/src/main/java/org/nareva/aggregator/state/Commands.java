@@ -25,11 +25,21 @@ import org.nareva.protocol.v1.RoundView;
 /** Builds log commands. */
 public final class Commands {
   /** The version of the commands and snapshots that this release writes. */
-  public static final int FORMAT_VERSION = 5;
+  public static final int FORMAT_VERSION = 6;
+
+  /**
+   * The oldest format that {@link GroupTransitions} applies. Earlier ones have their own replay.
+   */
+  public static final int OLDEST_FORMAT_VERSION = 5;
 
   public static final Marker MARKER = Marker.getDefaultInstance();
 
   private Commands() {}
+
+  /** Returns whether release 0.5.0 wrote {@code command}, which must keep its effect of then. */
+  public static boolean isFormat5(Command command) {
+    return command.getFormatVersion() == 5;
+  }
 
   public static Command.Builder forRound(long round) {
     return Command.newBuilder().setFormatVersion(FORMAT_VERSION).setRound(round);

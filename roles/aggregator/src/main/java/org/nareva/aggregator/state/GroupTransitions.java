@@ -121,7 +121,7 @@ public final class GroupTransitions {
 
   /** Stops a replica that would otherwise misread data written by a newer release. */
   public static void requireFormatVersion(int formatVersion) {
-    if (formatVersion != Commands.FORMAT_VERSION) {
+    if (formatVersion < Commands.OLDEST_FORMAT_VERSION || formatVersion > Commands.FORMAT_VERSION) {
       throw new IllegalStateException(
           "aggregator log has format_version=%d; this release reads 1 to %d"
               .formatted(formatVersion, Commands.FORMAT_VERSION));

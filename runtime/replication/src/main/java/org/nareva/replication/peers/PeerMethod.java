@@ -18,7 +18,7 @@ public enum PeerMethod {
   CHECK_HEALTH(19),
   DISCARD_PROBE(20);
 
-  static final int PROTOCOL_VERSION = 5;
+  static final int PROTOCOL_VERSION = 6;
   private static final int CODES_PER_VERSION = 32;
 
   final byte code;
