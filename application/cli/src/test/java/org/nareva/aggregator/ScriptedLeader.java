@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.signing.SummarySignatures;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.unmasking.KeyHolders;
@@ -102,7 +103,7 @@ public final class ScriptedLeader {
         deriver
             .deriveVersion(state, keySum, new VersionDeriver.Unmasked(stored, _ -> {}))
             .toBuilder();
-    Version initial = Rounds.parseVersion(state.getVersions(0));
+    Version initial = Rounds.parseVersion(Chains.getVersion(state, 0));
     if (forgery == Forgery.WEIGHTS) {
       version.setWeights(putChangedTensors(initial.getWeights()));
     } else if (forgery == Forgery.OPTIMIZER_STATE) {
@@ -144,12 +145,12 @@ public final class ScriptedLeader {
   public Version republishInitial(Identity operator) throws InterruptedException {
     GroupState state = getState();
     Version.Builder version =
-        Rounds.parseVersion(state.getVersions(0)).toBuilder()
-            .setNumber(state.getVersionsCount())
-            .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
+        Rounds.parseVersion(Chains.getVersion(state, 0)).toBuilder()
+            .setNumber(Chains.countVersions(state))
+            .setPreviousHash(Hashes.compute(Chains.listVersions(state).getLast()))
             .setOrigin(Version.Origin.REPUBLISHED)
             .setOperatorId(operator.getId())
-            .setRequestId(ByteString.copyFromUtf8("%016d".formatted(state.getVersionsCount())));
+            .setRequestId(ByteString.copyFromUtf8("%016d".formatted(Chains.countVersions(state))));
     version.setOperatorApproval(OperatorApprovals.sign(operator, version));
     replica.commit(Commands.forRound(0).setPublishModel(version.build().toByteString()).build());
     return version.build();
@@ -159,7 +160,7 @@ public final class ScriptedLeader {
   public void supplyModel(Identity operator) throws Exception {
     GroupState state = getState();
     float[] weights = new float[replica.getRoster().getSettings().dimension()];
-    weights[1] = state.getVersionsCount();
+    weights[1] = Chains.countVersions(state);
     Path file = replica.config.getDataDirectory().resolveSibling("supplied.safetensors");
     try (OutputStream output = Files.newOutputStream(file)) {
       ModelFile.write(output, weights);
@@ -168,10 +169,10 @@ public final class ScriptedLeader {
     Version.Builder version =
         writer
             .putSupplied(file)
-            .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
+            .setPreviousHash(Hashes.compute(Chains.listVersions(state).getLast()))
             .setOrigin(Version.Origin.SUPPLIED)
             .setOperatorId(operator.getId())
-            .setRequestId(ByteString.copyFromUtf8("%016d".formatted(state.getVersionsCount())));
+            .setRequestId(ByteString.copyFromUtf8("%016d".formatted(Chains.countVersions(state))));
     writer.savePublished(
         state, version.setOperatorApproval(OperatorApprovals.sign(operator, version)));
   }

@@ -2,6 +2,7 @@ package org.nareva.migration;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.RegionalRecords;
 import org.nareva.aggregator.state.Rounds;
@@ -26,7 +27,7 @@ final class CheckpointUpgrade implements StateUpgrade.Step {
     ByteString record = head.getVersion().getRecord();
     long count = Versions.parse(record).getNumber() + 1;
     if (count > state.getRecovery().getServed().getCount()
-        && RecordChains.containsRecord(state.getVersionsList(), record)) {
+        && RecordChains.containsRecord(Chains.listVersions(state), record)) {
       state.getRecoveryBuilder().getServedBuilder().setCount(count).setHead(head);
     }
   }

@@ -3,6 +3,7 @@ package org.nareva.simulation;
 import java.util.EnumSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.GroupTransitions;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
@@ -102,8 +103,8 @@ enum Mutation {
     GroupState.Builder restored = state.toBuilder();
     if (mutation == FAILOVER_DROPS_ACCEPTANCE) {
       restored.getRoundBuilder().getChildrenBuilderList().forEach(Child.Builder::clearAccepted);
-    } else if (mutation == FAILOVER_DROPS_VERSION && state.getVersionsCount() > 1) {
-      restored.clearVersions().addVersions(state.getVersions(0));
+    } else if (mutation == FAILOVER_DROPS_VERSION && Chains.countVersions(state) > 1) {
+      restored.clearRecentVersions().addRecentVersions(Chains.getVersion(state, 0));
     }
     return restored.build();
   }

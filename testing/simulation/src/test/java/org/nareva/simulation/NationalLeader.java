@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.AssignmentPolicy;
 import org.nareva.aggregator.state.Assignments;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.NationalPolicy;
@@ -77,7 +78,7 @@ final class NationalLeader extends Leader {
     tally = null;
     if (!PaidRounds.isBaseVersionServed(state)) {
       // RestoreSchedule simulates the exchange with the key holders.
-      var prefix = ServedPrefix.newBuilder().setCount(state.getVersionsCount());
+      var prefix = ServedPrefix.newBuilder().setCount(Chains.countVersions(state));
       return Set.of(
           new Action.Propose(
               Commands.createRecovery(RecoveryCommand.newBuilder().setSetServed(prefix))));
@@ -313,9 +314,9 @@ final class NationalLeader extends Leader {
             : aggregate;
     previousAggregate = aggregate;
     ByteString version =
-        createVersion(sealed.getVersionsCount())
+        createVersion(Chains.countVersions(sealed))
             .setRound(round.getNumber())
-            .setPreviousHash(Hashes.compute(sealed.getVersionsList().getLast()))
+            .setPreviousHash(Hashes.compute(Chains.listVersions(sealed).getLast()))
             .setSiteCount(headers.size())
             .setManifest(BlobRef.newBuilder().setHash(Hashes.compute(manifest)))
             .build()

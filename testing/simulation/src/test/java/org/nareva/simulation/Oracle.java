@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.GroupState;
@@ -259,7 +260,7 @@ final class Oracle {
     }
     if (groupId.equals(Roster.NATIONAL_GROUP)) {
       checkRegions(before, round);
-      checkVersions(previous.getVersionsList(), state.getVersionsList());
+      checkVersions(Chains.listVersions(previous), Chains.listVersions(state));
     } else if (federation.roster.getRegionIds().contains(groupId)) {
       RegionRound key = new RegionRound(groupId, round.getNumber());
       regionalRounds.put(key, round);

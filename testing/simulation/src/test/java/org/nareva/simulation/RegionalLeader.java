@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Assignments;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.GrantPolicy;
 import org.nareva.aggregator.state.Liveness;
@@ -232,7 +233,7 @@ final class RegionalLeader extends Leader {
   /** Signs the committed national record of the round's model, without simulating that exchange. */
   private Command addBaseVersion(Command open) {
     ByteString record =
-        world.national.getState().getVersionsList().stream()
+        Chains.listVersions(world.national.getState()).stream()
             .filter(
                 each -> Rounds.parseVersion(each).getWeights().equals(open.getOpen().getModel()))
             .findAny()

@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.nareva.aggregator.checkpoint.CheckpointClient;
 import org.nareva.aggregator.checkpoint.Epoch;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.CheckpointPolicy;
 import org.nareva.aggregator.state.CheckpointPolicy.PreparedVersion;
 import org.nareva.aggregator.state.Commands;
@@ -149,7 +150,8 @@ final class RestoreSchedule {
       case 3, 4, 5 -> {
         groups[index] =
             new Group(random.nextBoolean() ? backups.getLast() : selectElement(backups));
-        incrementCounter(groups[index].state.getVersionsCount() == 0 ? "empty start" : "restore");
+        incrementCounter(
+            Chains.countVersions(groups[index].state) == 0 ? "empty start" : "restore");
       }
       case 6 -> groups[index] = new Group(groups[index].state);
       case 7 -> Collections.reverse(Arrays.asList(groups));
@@ -221,7 +223,7 @@ final class RestoreSchedule {
     group.isConfirmed = false;
     Epoch epoch = group.client.claimEpoch(List.of());
     Checkpoint certified = Certificates.getCheckpoint(epoch.certificate());
-    List<ByteString> before = group.state.getVersionsList();
+    List<ByteString> before = Chains.listVersions(group.state);
     if (!CheckpointPolicy.containsCheckpoint(group.state, certified)) {
       List<ByteString> records =
           group.client.fetchRecords(
@@ -232,7 +234,7 @@ final class RestoreSchedule {
     }
     group.commitRecovery(
         RecoveryCommand.newBuilder().setSetCertifiedCount(certified.getRecordCount()));
-    if (!group.state.getVersionsList().containsAll(before)) {
+    if (!Chains.listVersions(group.state).containsAll(before)) {
       incrementCounter("unserved record discarded");
     }
     group.epoch = epoch;
@@ -258,9 +260,7 @@ final class RestoreSchedule {
     group.commitRecovery(RecoveryCommand.newBuilder().setFinish(finish));
     group.isConfirmed = true;
     Set<Long> listedNumbers = new HashSet<>();
-    group
-        .state
-        .getVersionsList()
+    Chains.listVersions(group.state)
         .forEach(record -> listedNumbers.addAll(Rounds.parseVersion(record).getLostVersionsList()));
     require(
         listedNumbers.containsAll(group.state.getRecovery().getMissingVersionsList()),
@@ -287,7 +287,7 @@ final class RestoreSchedule {
             group.epoch,
             next.get().toBuilder().setSequence(++group.sequence).build(),
             group.certificate,
-            state.getVersionsList().subList(0, (int) next.get().getRecordCount()),
+            Chains.listVersions(state).subList(0, (int) next.get().getRecordCount()),
             prepared.map(PreparedVersion::endorsements).orElse(List.of()));
     group.unstored = next.get();
     if (bug == Bug.SERVE_BEFORE_STORING) {
@@ -333,14 +333,15 @@ final class RestoreSchedule {
                     .setEpoch(checkpoint.getEpoch())
                     .setCount(checkpoint.getRecordCount())));
     // A read by number needs no holder.
-    recordServedChain(group.state.getVersionsList().subList(0, (int) checkpoint.getRecordCount()));
+    recordServedChain(
+        Chains.listVersions(group.state).subList(0, (int) checkpoint.getRecordCount()));
   }
 
   private void changeState(Group group) {
     GroupState state = group.state;
     if (holders.countEmpty() > 0 && random.nextBoolean()) {
       group.epoch = null;
-    } else if (state.getVersionsCount() > 0 && holders.isLossy && random.nextInt(4) == 0) {
+    } else if (Chains.countVersions(state) > 0 && holders.isLossy && random.nextInt(4) == 0) {
       group.commit(
           Commands.forRound(0)
               .setControl(
@@ -350,10 +351,10 @@ final class RestoreSchedule {
       Version.Builder version =
           Version.newBuilder()
               .setFormatVersion(Versions.FORMAT_VERSION)
-              .setNumber(state.getVersionsCount())
+              .setNumber(Chains.countVersions(state))
               .setRequestId(id)
               .setWeights(BlobRef.newBuilder().setHash(id));
-      if (state.getVersionsCount() == 0) {
+      if (Chains.countVersions(state) == 0) {
         // Every replica computes the same version 0.
         version.clearRequestId().clearWeights();
         group.commit(
@@ -362,7 +363,7 @@ final class RestoreSchedule {
       } else {
         version
             .setOrigin(Version.Origin.SUPPLIED)
-            .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()));
+            .setPreviousHash(Hashes.compute(Chains.listVersions(state).getLast()));
         group.commit(Commands.forRound(0).setPublishModel(version.build().toByteString()));
       }
     }

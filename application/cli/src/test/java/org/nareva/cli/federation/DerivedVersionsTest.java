@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.ScriptedLeader;
 import org.nareva.aggregator.ScriptedLeader.Forgery;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Derivations;
 import org.nareva.aggregator.state.RecoveryPolicy;
@@ -118,7 +119,7 @@ class DerivedVersionsTest {
     federation.stopNode(leaderId.join());
 
     waitUntil(
-        () -> findLeader().getState().getVersionsList(),
+        () -> Chains.listVersions(findLeader().getState()),
         records -> !records.contains(forged.toByteString()));
 
     assertThat(federation.getLatestVersion().getNumber()).isZero();
@@ -136,7 +137,7 @@ class DerivedVersionsTest {
     federation.stopNode(leaderId);
     ScriptedLeader successor = findLeader();
 
-    waitUntil(() -> !successor.getState().getVersionsList().contains(forged.toByteString()));
+    waitUntil(() -> !Chains.listVersions(successor.getState()).contains(forged.toByteString()));
     assertThat(federation.getLatestVersion().getNumber()).isZero();
   }
 
@@ -216,12 +217,12 @@ class DerivedVersionsTest {
     federation.isMethodBlocked = "CopyVersion"::equals;
     federation.resumeTraining();
     ScriptedLeader leader = findLeader();
-    waitUntil(() -> leader.getState().getVersionsCount() > 1);
+    waitUntil(() -> Chains.countVersions(leader.getState()) > 1);
 
     // Only the regional leader is certain to store a file that its log does not list yet.
     List<Member> replicas = federation.roster.getReplicas("region-0");
     for (BlobRef file :
-        Derivations.getInputFiles(Versions.parse(leader.getState().getVersions(1)))) {
+        Derivations.getInputFiles(Versions.parse(Chains.getVersion(leader.getState(), 1)))) {
       waitUntil(() -> replicas.stream().anyMatch(each -> Files.exists(getFile(each.id(), file))));
     }
   }
@@ -251,7 +252,7 @@ class DerivedVersionsTest {
     int recordCount = 2000;
     ScriptedLeader leader = findLeader();
     Identity operator = getOperator();
-    while (leader.getState().getVersionsCount() < recordCount) {
+    while (Chains.countVersions(leader.getState()) < recordCount) {
       leader.republishInitial(operator);
     }
     waitUntil(() -> federation.getLatestVersion().getNumber() == recordCount - 1);

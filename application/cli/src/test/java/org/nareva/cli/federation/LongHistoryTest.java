@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.aggregator.ScriptedLeader;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.ServedVersions;
 import org.nareva.config.Identity;
@@ -45,7 +46,7 @@ class LongHistoryTest {
       throws Exception {
     var leader = new ScriptedLeader(federation.getAggregator("national-0"));
     Identity operator = federation.directory.loadOperator().getIdentity();
-    while (leader.getState().getVersionsCount() < versionCount) {
+    while (Chains.countVersions(leader.getState()) < versionCount) {
       leader.supplyModel(operator);
     }
     InProcessFederation.waitUntil(
@@ -65,7 +66,7 @@ class LongHistoryTest {
     federation.control(ControlRequest.newBuilder().setSetPaused(true));
     InProcessFederation.waitUntil(() -> !Rounds.isInProgress(leader.getState().getRound()));
 
-    assertThat(leader.getState().getVersionsCount()).isGreaterThan(versionCount + ROUND_COUNT);
+    assertThat(Chains.countVersions(leader.getState())).isGreaterThan(versionCount + ROUND_COUNT);
     System.out.printf(
         "%d versions: %s, snapshot of %d bytes%n",
         versionCount, work, leader.getState().getSerializedSize());

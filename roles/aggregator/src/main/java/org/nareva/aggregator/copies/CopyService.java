@@ -5,6 +5,7 @@ import static org.nareva.aggregator.rpc.MethodBinder.sendReply;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.CopyTransitions;
 import org.nareva.aggregator.state.RecordChains;
@@ -93,9 +94,9 @@ public final class CopyService extends CopiesGrpc.CopiesImplBase {
                   .setProgress(CopyTransitions.createProgress(state))
                   .setGeneration(copies.getGeneration())
                   .addAllRecords(
-                      RecordChains.getPage(copies.getRecordsList(), request.getFirstNumber()))
+                      RecordChains.getPage(Chains.listRecords(copies), request.getFirstNumber()))
                   .addAllFiles(request.getIncludesFiles() ? copies.getFilesList() : List.of());
-          return (copies.getRecordsCount() > 0
+          return (Chains.listRecords(copies).size() > 0
                   ? page.setHead(RegionalRecords.getHead(copies))
                   : page)
               .build();

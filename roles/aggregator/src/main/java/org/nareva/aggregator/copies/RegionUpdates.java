@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.signing.SignatureCollector;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.FileRetention;
 import org.nareva.aggregator.state.RecordChains;
@@ -203,7 +204,8 @@ public final class RegionUpdates {
       ChainHead sent = state.getRecovery().getServed().getHead();
       sendChain(
           regionId,
-          state.getVersionsList().subList(0, (int) ServedVersions.getCount(Tier.NATIONAL, state)));
+          Chains.listVersions(state)
+              .subList(0, (int) ServedVersions.getCount(Tier.NATIONAL, state)));
       interval =
           replica.applied.viewChanged.waitUntil(
                   () -> !replica.getState().getRecovery().getServed().getHead().equals(sent),

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.Derivations;
 import org.nareva.aggregator.state.RecoveryTransitions;
 import org.nareva.aggregator.state.Rounds;
@@ -48,7 +49,7 @@ public final class FileIndex {
       index.addVersions(next, 0);
       numbersByDerivedFile = index.numbersByDerivedFile;
       archive.replaceContent(index.archive);
-    } else if (previous.getVersionsCount() != next.getVersionsCount()
+    } else if (Chains.countVersions(previous) != Chains.countVersions(next)
         || previous.getPendingVersionsCount() != next.getPendingVersionsCount()) {
       addVersions(next, Derivations.getFirstPendingNumber(previous));
     }
@@ -57,10 +58,10 @@ public final class FileIndex {
   private void addVersions(GroupState state, int firstNumber) {
     List<Long> pendingNumbers =
         state.getPendingVersionsList().stream().map(PendingVersion::getNumber).toList();
-    for (int number = firstNumber; number < state.getVersionsCount(); number++) {
+    for (int number = firstNumber; number < Chains.countVersions(state); number++) {
       boolean hasFiles = RecoveryTransitions.hasFiles(state, number);
       List<BlobRef> derivedFiles =
-          Derivations.getDerivedFiles(Rounds.parseVersion(state.getVersions(number)));
+          Derivations.getDerivedFiles(Rounds.parseVersion(Chains.getVersion(state, number)));
       for (BlobRef file : derivedFiles) {
         numbersByDerivedFile.merge(
             Blobs.toId(file), number, (earlier, later) -> hasFiles ? later : earlier);

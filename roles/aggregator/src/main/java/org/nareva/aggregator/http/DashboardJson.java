@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.RoundHistory;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Child;
@@ -203,7 +204,7 @@ record DashboardJson(
           Rounds.parseVersion(
               round.getVersion() == 0
                   ? ByteString.EMPTY
-                  : state.getVersions((int) round.getVersion()));
+                  : Chains.getVersion(state, (int) round.getVersion()));
       history
           .addObject()
           .put("round", round.getRound())

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.serving.FileLease;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tasks;
 import org.nareva.aggregator.v1.GroupState;
@@ -144,7 +145,7 @@ final class ValidationScores implements AutoCloseable {
     FloatTensors model;
     try (FileLease weights =
         source.leaseFile(
-            Rounds.parseVersion(state.getVersions(listRecordNumbers(state).get(number)))
+            Rounds.parseVersion(Chains.getVersion(state, listRecordNumbers(state).get(number)))
                 .getWeights())) {
       model = ModelFile.readFinite(weights.path());
     }

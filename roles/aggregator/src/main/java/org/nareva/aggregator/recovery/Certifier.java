@@ -18,6 +18,7 @@ import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
 import org.nareva.aggregator.signing.SignatureCollector;
 import org.nareva.aggregator.state.Action;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.CheckpointPolicy;
 import org.nareva.aggregator.state.CheckpointPolicy.PreparedVersion;
 import org.nareva.aggregator.state.Commands;
@@ -195,7 +196,8 @@ public final class Certifier {
     if (next.isEmpty()) {
       return false;
     }
-    List<ByteString> chain = state.getVersionsList().subList(0, (int) next.get().getRecordCount());
+    List<ByteString> chain =
+        Chains.listVersions(state).subList(0, (int) next.get().getRecordCount());
     try {
       current.certificate =
           holders.signCheckpoint(
@@ -273,7 +275,7 @@ public final class Certifier {
       throw new RefusedException(
           Reason.BUSY, "version %d is not served yet; %s".formatted(number, getFailure()));
     }
-    return replica.getState().getVersions((int) number);
+    return Chains.getVersion(replica.getState(), (int) number);
   }
 
   /** Refuses with BUSY if a version after {@code state} could not be served now. */

@@ -3,6 +3,7 @@ package org.nareva.aggregator.recovery;
 import java.util.Optional;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.signing.SignatureCollector;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.CheckpointPolicy;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.StoredFiles;
@@ -38,7 +39,7 @@ public final class InvalidVersions {
   boolean hasNewRejection(GroupState state) {
     if (term != replica.group.getTerm()) {
       term = replica.group.getTerm();
-      inheritedCount = state.getVersionsCount();
+      inheritedCount = Chains.countVersions(state);
     }
     if (findRejected(state).filter(version -> version.getNumber() < inheritedCount).isEmpty()) {
       return false;

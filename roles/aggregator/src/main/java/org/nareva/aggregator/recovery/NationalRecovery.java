@@ -9,6 +9,7 @@ import org.nareva.aggregator.checkpoint.CheckpointClient;
 import org.nareva.aggregator.checkpoint.Epoch;
 import org.nareva.aggregator.copies.RegionClients;
 import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.CheckpointPolicy;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.RecordChains;
@@ -109,12 +110,12 @@ public final class NationalRecovery {
     }
     replica.recovery.confirmTerm(term, epoch);
     if (finish.getUsedRound() > 0
-        || !before.getVersionsList().equals(replica.getState().getVersionsList())) {
+        || !Chains.listVersions(before).equals(Chains.listVersions(replica.getState()))) {
       LOGGER.warn(
           "the national group was behind the key holders: it had {} versions and now has {}, of"
               + " which {} have lost their files; the next round is {}",
-          before.getVersionsCount(),
-          replica.getState().getVersionsCount(),
+          Chains.countVersions(before),
+          Chains.countVersions(replica.getState()),
           finish.getRestoredVersionsList().stream()
               .mapToInt(record -> Rounds.parseVersion(record).getLostVersionsCount())
               .sum(),

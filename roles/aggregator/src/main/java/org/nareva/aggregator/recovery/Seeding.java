@@ -16,6 +16,7 @@ import org.nareva.aggregator.checkpoint.CheckpointClient;
 import org.nareva.aggregator.copies.RegionClients;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.Rosters;
@@ -97,7 +98,7 @@ final class Seeding {
     }
     Collection<ChainPage> pages = surveyRegions();
     return pages.stream().noneMatch(page -> page.getProgress().getHasCertifiedRecord())
-        && (state.getVersionsCount() > 0
+        && (Chains.countVersions(state) > 0
             || pages.stream().anyMatch(ChainPage::hasHead)
             || reports.stream()
                     .filter(each -> each.getIsFirstStart() || !HolderReports.isEmpty(each))
@@ -115,7 +116,7 @@ final class Seeding {
     }
     GroupState state = replica.getState();
     List<ByteString> served =
-        state.getVersionsList().subList(0, (int) ServedVersions.getCount(Tier.NATIONAL, state));
+        Chains.listVersions(state).subList(0, (int) ServedVersions.getCount(Tier.NATIONAL, state));
     List<ChainPage> pages =
         surveyRegions().stream()
             .sorted(
@@ -162,7 +163,7 @@ final class Seeding {
       awaitedIds.removeAll(pages.keySet());
       awaitedIds.removeAll(replica.recovery.getWaivedIds());
       boolean isNew =
-          replica.getState().getVersionsCount() == 0
+          Chains.countVersions(replica.getState()) == 0
               && pages.values().stream().noneMatch(ChainPage::hasHead);
       if (awaitedIds.isEmpty() || (isNew && 2 * awaitedIds.size() < regionIds.size())) {
         return List.copyOf(pages.values());

@@ -35,6 +35,7 @@ import org.nareva.aggregator.spend.SpendRegistry;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.AssignmentPolicy;
 import org.nareva.aggregator.state.Assignments;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.GrantPolicy;
 import org.nareva.aggregator.state.Liveness;
@@ -340,7 +341,7 @@ public final class NationalRole implements TierRole {
   private Set<Action> decideRound(
       AppliedState.TimedState timed, long activeSinceNanos, Liveness liveness, PolicyClock clock) {
     if (publisher.isWaiting(clock)
-        && timed.state().getVersionsCount() > 0
+        && Chains.countVersions(timed.state()) > 0
         && !Rounds.isInProgress(timed.state().getRound())) {
       return Set.of();
     }
@@ -443,7 +444,7 @@ public final class NationalRole implements TierRole {
     GroupState state = replica.getState();
     status.addAllConflictingRegions(regionUpdates.listConflictingIds());
     String unserved =
-        "version %d is not served yet".formatted(Math.max(0, state.getVersionsCount() - 1));
+        "version %d is not served yet".formatted(Math.max(0, Chains.countVersions(state) - 1));
     String failure = certifier.getFailure();
     if (!replica.recovery.isConfirmed()) {
       status.setRecoveryProgress(replica.recovery.getDetail());

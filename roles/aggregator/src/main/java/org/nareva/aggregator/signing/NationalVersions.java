@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import org.nareva.aggregator.checkpoint.CheckpointClient;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.http.VersionSource;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.ServedVersions;
 import org.nareva.aggregator.state.Tier;
@@ -49,20 +50,21 @@ public final class NationalVersions implements VersionSource {
   @Override
   public List<ByteString> listFinalRecords() {
     GroupState state = replica.getState();
-    return state.getVersionsList().subList(0, (int) ServedVersions.getCount(Tier.NATIONAL, state));
+    return Chains.listVersions(state)
+        .subList(0, (int) ServedVersions.getCount(Tier.NATIONAL, state));
   }
 
   private ByteString readApproval() throws InterruptedException {
     long latest = Versions.parse(readRecord(OptionalLong.empty())).getNumber();
     return RecordChains.findApproval(
-            replica.getState().getVersionsList().subList(0, (int) latest + 1))
+            Chains.listVersions(replica.getState()).subList(0, (int) latest + 1))
         .orElseThrow(() -> new RefusedException(Reason.NOT_FOUND, "no version is approved"));
   }
 
   @Override
   public VersionChain getChain(ChainRequest request) throws InterruptedException {
     var _ = readRecord(OptionalLong.of(request.getLast()));
-    return RecordChains.createExcerpt(replica.getState().getVersionsList(), request);
+    return RecordChains.createExcerpt(Chains.listVersions(replica.getState()), request);
   }
 
   private ByteString readRecord(OptionalLong number) throws InterruptedException {
@@ -71,7 +73,7 @@ public final class NationalVersions implements VersionSource {
     if (requested < 0 || !ServedVersions.isServed(replica.getState(), requested)) {
       long latest = confirmLatest();
       requested = number.orElse(latest);
-      if (requested > latest && requested < replica.getState().getVersionsCount()) {
+      if (requested > latest && requested < Chains.countVersions(replica.getState())) {
         long savedNumber = requested;
         awaitState(savedNumber, state -> ServedVersions.isServed(state, savedNumber));
       } else if (requested < 0 || requested > latest) {
@@ -79,7 +81,7 @@ public final class NationalVersions implements VersionSource {
             Reason.NOT_FOUND, "version " + requested + " does not exist; the latest is " + latest);
       }
     }
-    return replica.getState().getVersions((int) requested);
+    return Chains.getVersion(replica.getState(), (int) requested);
   }
 
   /** Returns a served version that is no older than any that was served before this call. */
@@ -102,7 +104,7 @@ public final class NationalVersions implements VersionSource {
    * this first waits for that version instead of for the holder.
    */
   private long fetchServedBound() throws InterruptedException {
-    long bound = holders.fetchServedBound(replica.getState().getVersionsCount());
+    long bound = holders.fetchServedBound(Chains.countVersions(replica.getState()));
     return replica.applied.stateChanged.waitUntil(
             () -> ServedVersions.getCount(Tier.NATIONAL, replica.getState()) >= bound,
             CERTIFICATION_TIMEOUT)

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.GroupState;
@@ -66,7 +67,7 @@ public final class RecordValidator {
         isFormat1 || version.getFormatVersion() == Versions.FORMAT_VERSION,
         "its format_version is unknown");
     require(OperatorApprovals.hasValidApprovedVersion(version), "its approved_version is invalid");
-    List<ByteString> earlier = state.getVersionsList().subList(0, (int) version.getNumber());
+    List<ByteString> earlier = Chains.listVersions(state).subList(0, (int) version.getNumber());
     if (version.getOrigin() == Version.Origin.ORIGIN_UNSPECIFIED
         && Versions.getParentNumber(version) >= 0) {
       validateRound(version, earlier, readRoster(state, version));

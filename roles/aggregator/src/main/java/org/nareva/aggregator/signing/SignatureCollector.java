@@ -14,6 +14,7 @@ import java.util.concurrent.RejectedExecutionException;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.config.Member;
 import org.nareva.config.Roster;
@@ -193,7 +194,7 @@ public final class SignatureCollector implements AutoCloseable {
         int count = (int) state.getRecovery().getServed().getCount();
         if (!replica.group.isReady() || count <= collectedCount) {
           change.await(ROSTER_CHECK_INTERVAL);
-        } else if (tryPrefetch(state.getVersionsList().subList(collectedCount, count))) {
+        } else if (tryPrefetch(Chains.listVersions(state).subList(collectedCount, count))) {
           collectedCount = count;
         } else {
           Thread.sleep(PREFETCH_RETRY_DELAY);

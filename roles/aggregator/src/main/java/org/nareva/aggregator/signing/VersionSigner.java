@@ -12,6 +12,7 @@ import java.util.concurrent.locks.Lock;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.StoredFiles;
 import org.nareva.aggregator.state.Tasks;
@@ -68,7 +69,7 @@ public final class VersionSigner {
     if (request.getIsEndorsement()) {
       // No record of format 1 can be added, so an invalid one must not block its successors.
       for (long each = signedCount; each <= number; each++) {
-        ByteString unsigned = state.getVersions((int) each);
+        ByteString unsigned = Chains.getVersion(state, (int) each);
         if (each == number || Versions.parse(unsigned).getFormatVersion() != 1) {
           validateOnce(state, unsigned);
         }
@@ -132,7 +133,7 @@ public final class VersionSigner {
   private long countSignedRecords(GroupState state) throws IOException {
     ChainHead head = state.getRecovery().getServed().getHead();
     ByteString record = head.getVersion().getRecord();
-    return !record.isEmpty() && RecordChains.containsRecord(state.getVersionsList(), record)
+    return !record.isEmpty() && RecordChains.containsRecord(Chains.listVersions(state), record)
         ? verifiedHeads.getOrCompute(head, () -> verifyHead(head)).getNumber() + 1
         : 0;
   }
@@ -151,7 +152,8 @@ public final class VersionSigner {
     while (true) {
       Signal.Subscription change = replica.applied.stateChanged.subscribe();
       GroupState state = replica.getState();
-      if (number < state.getVersionsCount() && state.getVersions((int) number).equals(record)) {
+      if (number < Chains.countVersions(state)
+          && Chains.getVersion(state, (int) number).equals(record)) {
         return state;
       }
       if (!change.await(Duration.ofNanos(deadlineNanos - System.nanoTime()))) {

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.RecoveryTransitions;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.GroupState;
@@ -25,9 +26,9 @@ final class Format1Headers {
   /** Reads each manifest at most once, and only until one lists the site. */
   synchronized Optional<Signed> findHeader(GroupState state, Payloads payloads, String siteId)
       throws IOException {
-    scannedNumber = Math.min(scannedNumber, state.getVersionsCount());
+    scannedNumber = Math.min(scannedNumber, Chains.countVersions(state));
     for (; scannedNumber > 0 && !headersBySite.containsKey(siteId); scannedNumber--) {
-      Version version = Rounds.parseVersion(state.getVersions(scannedNumber - 1));
+      Version version = Rounds.parseVersion(Chains.getVersion(state, scannedNumber - 1));
       if (version.getFormatVersion() == 1
           && version.hasManifest()
           && RecoveryTransitions.hasFiles(state, version.getNumber())) {

@@ -26,15 +26,15 @@ public final class CheckpointPolicy {
   /** Returns the record to prepare next, once every certified one is served. */
   public static Optional<ByteString> findRecordToPrepare(GroupState state) {
     int number = (int) state.getRecovery().getServed().getCount();
-    if (number < state.getRecovery().getCertifiedCount() || number == state.getVersionsCount()) {
+    if (number < state.getRecovery().getCertifiedCount() || number == Chains.countVersions(state)) {
       return Optional.empty();
     }
     // One endorsement covers a chain of format 1, which no region needs to have.
-    while (number + 1 < state.getVersionsCount()
+    while (number + 1 < Chains.countVersions(state)
         && !StoredFiles.isDiscardable(state, number + 1L)) {
       number++;
     }
-    return Optional.of(state.getVersions(number));
+    return Optional.of(Chains.getVersion(state, number));
   }
 
   /**
@@ -44,7 +44,7 @@ public final class CheckpointPolicy {
   public static Optional<ByteString> findUncertifiedHead(GroupState state, Checkpoint base) {
     long servedCount = state.getRecovery().getServed().getCount();
     return servedCount > base.getRecordCount()
-        ? Optional.of(state.getVersions((int) servedCount - 1))
+        ? Optional.of(Chains.getVersion(state, (int) servedCount - 1))
         : Optional.empty();
   }
 
@@ -60,7 +60,7 @@ public final class CheckpointPolicy {
         prepared
             .filter(version -> version.rosterVersion() == roster.getVersion())
             .map(PreparedVersion::record)
-            .filter(record -> RecordChains.containsRecord(state.getVersionsList(), record))
+            .filter(record -> RecordChains.containsRecord(Chains.listVersions(state), record))
             .map(record -> Math.max(base.getRecordCount(), Versions.parse(record).getNumber() + 1))
             .orElse(base.getRecordCount());
     if (count == 0 || count < state.getRecovery().getServed().getCount()) {
@@ -71,7 +71,7 @@ public final class CheckpointPolicy {
             .setFederation(roster.getFederation())
             .setEpoch(state.getRecovery().getEpoch())
             .setRecordCount(count)
-            .setRecordHash(Hashes.compute(state.getVersions((int) count - 1)))
+            .setRecordHash(Hashes.compute(Chains.getVersion(state, (int) count - 1)))
             .setRosterFileHash(roster.getFileHash())
             .setControls(getControls(state))
             .build());
@@ -82,8 +82,8 @@ public final class CheckpointPolicy {
     long count = checkpoint.getRecordCount();
     return count == 0
         || (count > 0
-            && count <= state.getVersionsCount()
-            && Hashes.compute(state.getVersions((int) count - 1))
+            && count <= Chains.countVersions(state)
+            && Hashes.compute(Chains.getVersion(state, (int) count - 1))
                 .equals(checkpoint.getRecordHash()));
   }
 

@@ -40,25 +40,24 @@ public final class CopyTransitions {
 
   /** An update changes nothing unless it attaches to the stored chain and keeps its served part. */
   public static CopyState storeChain(CopyState copies, ChainUpdate update) {
-    List<ByteString> stored = copies.getRecordsList();
+    PagedList stored = Chains.listRecords(copies);
     List<ByteString> records = new ArrayList<>(update.getEarlierRecordsList());
     records.add(update.getHead().getRecord());
     if (!RecordChains.isAttached(stored, records)) {
       return copies;
     }
-    records.addAll(0, stored.subList(0, (int) Versions.parse(records.getFirst()).getNumber()));
+    PagedList chain =
+        stored.replaceSuffix((int) Versions.parse(records.getFirst()).getNumber(), records);
     int servedCount = (int) copies.getServedCount();
-    if (servedCount > 0 && !RecordChains.containsRecord(records, stored.get(servedCount - 1))) {
+    if (servedCount > 0 && !RecordChains.containsRecord(chain, stored.get(servedCount - 1))) {
       return copies;
     }
     CopyState.Builder next =
-        copies.toBuilder()
+        Chains.setRecords(copies, chain)
             .clearGeneration()
             .setHasCertifiedRecord(true)
-            .clearRecords()
-            .addAllRecords(records)
-            .setServedCount(records.size());
-    if (records.size() > servedCount
+            .setServedCount(chain.size());
+    if (chain.size() > servedCount
         || update.getHead().getRosterVersion()
             > RegionalRecords.getHead(copies).getRosterVersion()) {
       RegionalRecords.addSignatures(next, update.getHead());

@@ -67,14 +67,14 @@ public final class Derivations {
   /** Returns the number of versions if none is pending. */
   public static int getFirstPendingNumber(GroupState state) {
     return state.getPendingVersionsCount() == 0
-        ? state.getVersionsCount()
+        ? Chains.countVersions(state)
         : (int) state.getPendingVersions(0).getNumber();
   }
 
   /** Returns the pending versions, oldest first. */
   public static List<Version> listPendingVersions(GroupState state) {
     return state.getPendingVersionsList().stream()
-        .map(pending -> Rounds.parseVersion(state.getVersions((int) pending.getNumber())))
+        .map(pending -> Rounds.parseVersion(Chains.getVersion(state, (int) pending.getNumber())))
         .toList();
   }
 

@@ -20,7 +20,7 @@ public final class FileLosses {
       return FileLoss.getDefaultInstance();
     }
     FileLoss.Builder loss = FileLoss.newBuilder().setVersionCount(lostCount);
-    state.getVersionsList().reversed().stream()
+    Chains.listVersions(state).reversed().stream()
         .limit(RECENT_VERSION_COUNT)
         .flatMap(record -> Rounds.parseVersion(record).getLostVersionsList().stream())
         .filter(number -> !RecoveryTransitions.hasFiles(state, number))
@@ -31,7 +31,8 @@ public final class FileLosses {
     index.listTasks().stream()
         .flatMap(task -> index.findApproval(task.id()).stream())
         .map(
-            approval -> Rounds.parseVersion(state.getVersions((int) approval.getApprovedVersion())))
+            approval ->
+                Rounds.parseVersion(Chains.getVersion(state, (int) approval.getApprovedVersion())))
         .filter(approved -> !isPublished.test(approved.getWeights()))
         .findFirst()
         .ifPresent(approved -> loss.setApprovedVersion(approved.getNumber()));

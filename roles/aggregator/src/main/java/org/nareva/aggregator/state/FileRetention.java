@@ -51,7 +51,7 @@ public final class FileRetention {
   }
 
   public static Selection selectFiles(CopyState copies, List<String> regionIds, String regionId) {
-    List<ByteString> records = copies.getRecordsList().subList(0, (int) copies.getServedCount());
+    List<ByteString> records = Chains.listRecords(copies).subList(0, (int) copies.getServedCount());
     Set<BlobRef> storedFiles = Set.copyOf(copies.getFilesList());
     TaskIndex index = TaskIndex.of(records);
     List<BlobRef> approvedFiles =

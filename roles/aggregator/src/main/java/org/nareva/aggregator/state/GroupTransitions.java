@@ -129,14 +129,14 @@ public final class GroupTransitions {
   }
 
   private static GroupState saveInitialVersion(GroupState state, Initialize initialize) {
-    if (state.getVersionsCount() > 0) {
+    if (Chains.countVersions(state) > 0) {
       return state;
     }
     if (!Rounds.hasCurrentFormatAndRoster(state, Rounds.parseVersion(initialize.getVersion()))) {
       throw new RefusedException(Reason.ROUND_NOT_READY, "version 0 has an old format or roster");
     }
     return state.toBuilder()
-        .addVersions(initialize.getVersion())
+        .addRecentVersions(initialize.getVersion())
         .setPauseCause(initialize.getPaused() ? OperatorTransitions.START_PAUSE_CAUSE : "")
         .build();
   }
@@ -152,7 +152,7 @@ public final class GroupTransitions {
       throw new RefusedException(
           Reason.ROUND_NOT_READY, "training is paused, or the previous round has not ended");
     }
-    if (state.getVersionsCount() > 0) {
+    if (Chains.countVersions(state) > 0) {
       Tasks.requireOpening(state, number, open);
     }
     Rosters.requireLast(state, open.getRosterVersion());
@@ -263,7 +263,7 @@ public final class GroupTransitions {
           Reason.MALFORMED, "version " + version.getNumber() + " does not extend the hash chain");
     }
     GroupState saved =
-        Derivations.addPending(state.toBuilder().addVersions(bytes).build(), version, keySum);
+        Derivations.addPending(state.toBuilder().addRecentVersions(bytes).build(), version, keySum);
     return FaultSearchTransitions.recordOutcome(endRound(saved, version.getNumber(), null));
   }
 
@@ -293,7 +293,7 @@ public final class GroupTransitions {
 
   static GroupState endRound(GroupState state, long version, @Nullable Refusal refusal) {
     Round.Builder round = state.getRound().toBuilder().setPhase(Phase.PHASE_ENDED).clearKeySum();
-    boolean isRegional = state.getVersionsCount() == 0;
+    boolean isRegional = Chains.countVersions(state) == 0;
     RoundResult.Builder result =
         RoundResult.newBuilder().setRound(round.getNumber()).setVersion(version);
     if (round.hasTask()) {

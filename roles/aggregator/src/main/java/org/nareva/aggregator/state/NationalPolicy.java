@@ -109,7 +109,7 @@ public final class NationalPolicy {
   private NationalPolicy() {}
 
   public static Set<Action> decide(GroupState state, Inputs inputs) {
-    if (state.getVersionsCount() == 0) {
+    if (Chains.countVersions(state) == 0) {
       return Set.of(new Action.Initialize());
     }
     Round round = state.getRound();

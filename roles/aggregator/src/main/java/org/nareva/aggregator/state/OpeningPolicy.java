@@ -63,7 +63,7 @@ public final class OpeningPolicy {
   public static Optional<String> findDelayCause(GroupState state) {
     if (!PaidRounds.isBaseVersionServed(state)) {
       return Optional.of(
-          "version %d is not served yet".formatted(Math.max(0, state.getVersionsCount() - 1)));
+          "version %d is not served yet".formatted(Math.max(0, Chains.countVersions(state) - 1)));
     }
     return Optional.of(PaidRounds.getPeriodCount(state))
         .filter(periodCount -> periodCount > 1)

@@ -63,6 +63,6 @@ final class OperatorTransitions {
           Reason.ROUND_NOT_READY,
           "version " + version.getNumber() + " does not extend the hash chain");
     }
-    return state.toBuilder().addVersions(bytes).build();
+    return state.toBuilder().addRecentVersions(bytes).build();
   }
 }

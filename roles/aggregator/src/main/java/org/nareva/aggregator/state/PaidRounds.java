@@ -28,7 +28,7 @@ public final class PaidRounds {
 
   /** Returns whether the latest version is signed under the active roster, and served. */
   public static boolean isBaseVersionServed(GroupState state) {
-    return ServedVersions.isServed(state, state.getVersionsCount() - 1L)
+    return ServedVersions.isServed(state, Chains.countVersions(state) - 1L)
         && state.getRecovery().getServed().getRosterVersion()
             >= Rosters.getActive(state).getVersion();
   }

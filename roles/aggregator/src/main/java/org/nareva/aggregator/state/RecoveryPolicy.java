@@ -49,7 +49,7 @@ public final class RecoveryPolicy {
     long usedRound = ownRound;
     boolean isBehind = hasLostEntries || certified.getEpoch() > state.getRecovery().getEpoch();
     if (state.getRecovery().getInProgress()) {
-      List<Version> chain = state.getVersionsList().stream().map(Rounds::parseVersion).toList();
+      List<Version> chain = Chains.listVersions(state).stream().map(Rounds::parseVersion).toList();
       addRestoredVersions(finish, state, chain);
       usedRound = chain.stream().mapToLong(Version::getRound).reduce(ownRound, Math::max);
       isBehind = true;
@@ -135,7 +135,7 @@ public final class RecoveryPolicy {
         finish.setPauseCause("the files of an operator's version were lost in a restore");
       }
     }
-    List<ByteString> records = new ArrayList<>(state.getVersionsList());
+    List<ByteString> records = new ArrayList<>(Chains.listVersions(state));
     lostNumbersByTask.forEach(
         (id, numbers) -> {
           Version.Builder restored =

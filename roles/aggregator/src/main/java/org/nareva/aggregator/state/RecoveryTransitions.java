@@ -65,7 +65,7 @@ public final class RecoveryTransitions {
         !recovery.getInProgress()
             && prefix.getEpoch() == recovery.getEpoch()
             && prefix.getCount() >= recovery.getServed().getCount()
-            && prefix.getCount() <= state.getVersionsCount()
+            && prefix.getCount() <= Chains.countVersions(state)
             && prefix.getRosterVersion() >= recovery.getServed().getRosterVersion(),
         "the served prefix is outdated");
     // An older roster may list revoked keys.
@@ -73,7 +73,7 @@ public final class RecoveryTransitions {
         !prefix.hasHead() || Rosters.isActiveOrNewer(state, prefix.getHead().getRoster()),
         "the head is signed under an outdated roster");
     return setRecovery(
-        Derivations.retainPending(state, prefix.getCount(), state.getVersionsCount()),
+        Derivations.retainPending(state, prefix.getCount(), Chains.countVersions(state)),
         recovery.toBuilder().setServed(prefix));
   }
 
@@ -82,7 +82,7 @@ public final class RecoveryTransitions {
    * an unserved record may differ from the one that was served under its number.
    */
   private static GroupState restoreRecords(GroupState state, RestoreRecords restore) {
-    List<ByteString> chain = state.getVersionsList();
+    List<ByteString> chain = Chains.listVersions(state);
     List<ByteString> records =
         restore.getRecordsList().stream()
             .dropWhile(record -> RecordChains.containsRecord(chain, record))
@@ -97,9 +97,10 @@ public final class RecoveryTransitions {
     long count = firstNumber + records.size();
     requireCurrent(
         firstNumber >= recovery.getServed().getCount()
-            && RecordChains.isAttached(state.getVersionsList(), records),
+            && RecordChains.isAttached(Chains.listVersions(state), records),
         "the recovered records conflict with those that this group has served");
-    GroupState.Builder next = truncateChain(state, firstNumber).toBuilder().addAllVersions(records);
+    GroupState.Builder next =
+        truncateChain(state, firstNumber).toBuilder().addAllRecentVersions(records);
     next.getRecoveryBuilder()
         .setRecoveredCount(count)
         .addAllMissingVersions(LongStream.range(firstNumber, count).boxed().toList());
@@ -112,7 +113,7 @@ public final class RecoveryTransitions {
    */
   private static GroupState setCertifiedCount(GroupState state, long certifiedCount) {
     requireCurrent(
-        certifiedCount >= 0 && certifiedCount <= state.getVersionsCount(),
+        certifiedCount >= 0 && certifiedCount <= Chains.countVersions(state),
         "the group lacks certified records");
     RecoveryState.Builder recovery =
         state.getRecovery().toBuilder().setCertifiedCount(certifiedCount);
@@ -124,9 +125,7 @@ public final class RecoveryTransitions {
   /** Discards the records from {@code count} on, as a step of a recovery. */
   private static GroupState truncateChain(GroupState state, long count) {
     RecoveryState recovery = state.getRecovery();
-    return Derivations.retainPending(state, 0, count).toBuilder()
-        .clearVersions()
-        .addAllVersions(state.getVersionsList().subList(0, (int) count))
+    return Chains.truncateVersions(Derivations.retainPending(state, 0, count), count)
         .setRecovery(
             recovery.toBuilder()
                 .setInProgress(true)
@@ -146,11 +145,12 @@ public final class RecoveryTransitions {
     long count = Versions.parse(head.getVersion().getRecord()).getNumber() + 1;
     requireCurrent(
         count >= served.getCount()
-            && RecordChains.containsRecord(state.getVersionsList(), head.getVersion().getRecord())
+            && RecordChains.containsRecord(
+                Chains.listVersions(state), head.getVersion().getRecord())
             && Rosters.isActiveOrNewer(state, head.getRoster()),
         "the region's record is outdated");
     return setRecovery(
-        Derivations.retainPending(state, count, state.getVersionsCount()),
+        Derivations.retainPending(state, count, Chains.countVersions(state)),
         state.getRecovery().toBuilder()
             .setServed(served.toBuilder().setCount(count).setHead(head)));
   }
@@ -183,10 +183,10 @@ public final class RecoveryTransitions {
               && Rounds.extendsChain(next.build(), version)
               && version.getLostVersionsList().stream().noneMatch(lost -> hasFiles(state, lost)),
           "the restored version does not follow from the recovered ones");
-      next.addVersions(record);
+      next.addRecentVersions(record);
     }
     if (state.getRecovery().getInProgress()) {
-      next.getRecoveryBuilder().setAdoptedCount(next.getVersionsCount());
+      next.getRecoveryBuilder().setAdoptedCount(Chains.countVersions(next));
     }
     if (!finish.getPauseCause().isEmpty()) {
       next.setPauseCause(finish.getPauseCause());

@@ -23,7 +23,7 @@ public final class RegionalRecords {
   /** Returns the records that are known to be served, and therefore final. */
   public static List<ByteString> listFinalRecords(GroupState state) {
     CopyState copies = state.getCopies();
-    return copies.getRecordsList().subList(0, (int) copies.getServedCount());
+    return Chains.listRecords(copies).subList(0, (int) copies.getServedCount());
   }
 
   /** Returns a final record with the signatures stored for its number. The caller verifies them. */
@@ -39,7 +39,9 @@ public final class RegionalRecords {
   public static Optional<BlobRef> findPrefetchedFile(CopyState copies) {
     return copies.getServedCount() == 0
         ? Optional.empty()
-        : Optional.of(Rounds.parseVersion(copies.getRecords((int) copies.getServedCount() - 1)))
+        : Optional.of(
+                Rounds.parseVersion(
+                    Chains.listRecords(copies).get((int) copies.getServedCount() - 1)))
             .filter(
                 version ->
                     !version.hasTrainingCopy()
@@ -59,10 +61,10 @@ public final class RegionalRecords {
 
   /** Returns the last record with its signatures, or the default instance if there is none. */
   public static SignedVersion getHead(CopyState copies) {
-    return copies.getRecordsCount() == 0 || copies.getRecentSignaturesCount() == 0
+    return Chains.listRecords(copies).size() == 0 || copies.getRecentSignaturesCount() == 0
         ? SignedVersion.getDefaultInstance()
         : copies.getRecentSignaturesList().getLast().getVersion().toBuilder()
-            .setRecord(copies.getRecordsList().getLast())
+            .setRecord(Chains.listRecords(copies).getLast())
             .build();
   }
 

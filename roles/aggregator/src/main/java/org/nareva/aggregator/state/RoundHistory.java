@@ -46,7 +46,7 @@ public final class RoundHistory {
     boolean hasOpened = round.getNumber() != before.getRound().getNumber();
     boolean hasEnded =
         !hasOpened && Rounds.isInProgress(before.getRound()) && !Rounds.isInProgress(round);
-    boolean hasSaved = after.getVersionsCount() > before.getVersionsCount();
+    boolean hasSaved = Chains.countVersions(after) > Chains.countVersions(before);
     if (!hasOpened && !hasEnded && !hasSaved) {
       return after;
     }
@@ -68,7 +68,7 @@ public final class RoundHistory {
     long servedCount = state.getRecovery().getServed().getCount();
     // A record has no time, so for a recovered one version_saved_at_millis is that of the recovery.
     boolean isLastSavedHere =
-        servedCount == state.getVersionsCount()
+        servedCount == Chains.countVersions(state)
             && servedCount > state.getRecovery().getRecoveredCount();
     return state.getHistory().getRoundsList().reversed().stream()
         .filter(round -> round.getVersion() > 0 && round.getVersion() == servedCount - 1)
@@ -142,8 +142,8 @@ public final class RoundHistory {
 
   private static boolean isDiscarded(GroupState state, long number, long round) {
     return number > 0
-        && (number >= state.getVersionsCount()
-            || Rounds.parseVersion(state.getVersions((int) number)).getRound() != round);
+        && (number >= Chains.countVersions(state)
+            || Rounds.parseVersion(Chains.getVersion(state, (int) number)).getRound() != round);
   }
 
   /** Maps each round from the lowest of {@code refusedRounds} on to its recovered version. */
@@ -157,8 +157,8 @@ public final class RoundHistory {
 
   /** Returns the rounds' versions up to the last recovered record, newest first. */
   private static Stream<Version> listRecoveredVersions(GroupState state) {
-    int count = Math.clamp(state.getRecovery().getRecoveredCount(), 0, state.getVersionsCount());
-    return state.getVersionsList().subList(0, count).reversed().stream()
+    int count = Math.clamp(state.getRecovery().getRecoveredCount(), 0, Chains.countVersions(state));
+    return Chains.listVersions(state).subList(0, count).reversed().stream()
         .map(Rounds::parseVersion)
         .filter(version -> version.getRound() > 0);
   }

@@ -73,7 +73,7 @@ public final class Rounds {
             !child.getAccepted() && Assignments.isRequired(state.getRound(), childId));
       }
     }
-    if (state.getVersionsCount() > 0) {
+    if (Chains.countVersions(state) > 0) {
       state.getRecentRoundsList().stream()
           .filter(ended -> hasOmitted(ended, childId))
           .forEach(
@@ -134,7 +134,7 @@ public final class Rounds {
   }
 
   static void requireInitialized(GroupState state) {
-    if (state.getVersionsCount() == 0) {
+    if (Chains.countVersions(state) == 0) {
       throw new RefusedException(Reason.ROUND_NOT_READY, "version 0 is not saved yet");
     }
   }
@@ -150,7 +150,7 @@ public final class Rounds {
 
   /** Returns the serialized version that an operator's request saved. */
   public static Optional<ByteString> findPublished(GroupState state, ByteString requestId) {
-    return state.getVersionsList().stream()
+    return Chains.listVersions(state).stream()
         .filter(version -> parseVersion(version).getRequestId().equals(requestId))
         .findAny();
   }
@@ -236,7 +236,7 @@ public final class Rounds {
   }
 
   public static Version getLatestVersion(GroupState state) {
-    return parseVersion(state.getVersionsList().getLast());
+    return parseVersion(Chains.listVersions(state).getLast());
   }
 
   /** Returns whether {@code version} may be the next record of {@code state}. */

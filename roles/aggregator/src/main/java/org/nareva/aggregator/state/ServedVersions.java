@@ -24,7 +24,7 @@ public final class ServedVersions {
    * be served, but sites must not keep paying for versions that cannot be.
    */
   public static boolean mayExtendChain(GroupState state) {
-    return isServed(state, state.getVersionsCount() - 2L);
+    return isServed(state, Chains.countVersions(state) - 2L);
   }
 
   /** Returns the newest served version, unless a recovery has added a later one. */

@@ -27,10 +27,10 @@ public final class StoredFiles {
 
   /** Returns the files that the national group stores for version {@code number}. */
   public static List<BlobRef> listVersionFiles(GroupState state, int number) {
-    List<BlobRef> files = listReplayFiles(state.getVersions(number));
+    List<BlobRef> files = listReplayFiles(Chains.getVersion(state, number));
     // Format 2 could lose a version's inputs without recording it, and a replay would need them.
     boolean precedesFormat3 = number < state.getMigratedVersionCount();
-    Version version = Rounds.parseVersion(state.getVersions(number));
+    Version version = Rounds.parseVersion(Chains.getVersion(state, number));
     if (precedesFormat3
         || !RecoveryTransitions.hasFiles(state, Versions.getParentNumber(version))) {
       files.addAll(Derivations.getDerivedModelFiles(version));
@@ -80,9 +80,10 @@ public final class StoredFiles {
    * Returns whether the files of {@code next} are those of {@code previous} and of new versions.
    */
   public static boolean isExtension(GroupState previous, GroupState next) {
-    int count = previous.getVersionsCount();
-    return next.getVersionsCount() >= count
-        && (count == 0 || next.getVersions(count - 1).equals(previous.getVersions(count - 1)))
+    int count = Chains.countVersions(previous);
+    return Chains.countVersions(next) >= count
+        && (count == 0
+            || Chains.getVersion(next, count - 1).equals(Chains.getVersion(previous, count - 1)))
         && previous.getRostersCount() == next.getRostersCount()
         && previous.getCopies().getFilesList().equals(next.getCopies().getFilesList())
         && previous
@@ -103,8 +104,8 @@ public final class StoredFiles {
                 recovery.getServed().getCount(),
                 recovery.getCertifiedCount(),
                 recovery.getRecoveredCount())
-        && number < state.getVersionsCount()
-        && Rounds.parseVersion(state.getVersions((int) number)).getFormatVersion() > 1;
+        && number < Chains.countVersions(state)
+        && Rounds.parseVersion(Chains.getVersion(state, (int) number)).getFormatVersion() > 1;
   }
 
   /**
@@ -112,14 +113,11 @@ public final class StoredFiles {
    * ones.
    */
   static GroupState loseFiles(GroupState state, long number) {
-    if (number < 0 || number >= state.getVersionsCount()) {
+    if (number < 0 || number >= Chains.countVersions(state)) {
       throw new RefusedException(Reason.ROUND_NOT_READY, "version " + number + " does not exist");
     }
     if (isDiscardable(state, number)) {
-      return Derivations.retainPending(state, 0, number).toBuilder()
-          .clearVersions()
-          .addAllVersions(state.getVersionsList().subList(0, (int) number))
-          .build();
+      return Chains.truncateVersions(Derivations.retainPending(state, 0, number), number).build();
     }
     Set<Long> missingNumbers = new TreeSet<>(state.getRecovery().getMissingVersionsList());
     missingNumbers.add(number);

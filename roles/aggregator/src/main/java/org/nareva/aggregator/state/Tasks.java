@@ -25,12 +25,12 @@ public final class Tasks {
   private Tasks() {}
 
   public static TaskIndex getIndex(GroupState state) {
-    return TaskIndex.of(state.getVersionsList());
+    return TaskIndex.of(Chains.listVersions(state));
   }
 
   public static TaskIndex getServedIndex(GroupState state) {
     return TaskIndex.of(
-        state.getVersionsList().subList(0, (int) ServedVersions.getCount(Tier.NATIONAL, state)));
+        Chains.listVersions(state).subList(0, (int) ServedVersions.getCount(Tier.NATIONAL, state)));
   }
 
   /**

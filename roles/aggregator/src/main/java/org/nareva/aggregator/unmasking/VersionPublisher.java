@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.nareva.aggregator.copies.RegionUpdates;
 import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
@@ -67,7 +68,7 @@ public final class VersionPublisher {
   private void unmaskAndSave(GroupState state) throws IOException, InterruptedException {
     Round round = state.getRound();
     long number = round.getNumber();
-    Consumer<BlobRef> inputListener = file -> regions.offerFile(state.getVersionsCount(), file);
+    Consumer<BlobRef> inputListener = file -> regions.offerFile(Chains.countVersions(state), file);
     inputListener.accept(Rosters.getActive(state).getFile());
     long vectorSize = (long) Float.BYTES * replica.getSpec(round.getSpec()).getPaddedLength();
     ManifestUnmasking.Outcome outcome;

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.serving.CachedFiles;
 import org.nareva.aggregator.serving.FileLease;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.RecoveryTransitions;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tasks;
@@ -81,7 +82,7 @@ final class DeltaModels {
    */
   synchronized Version deriveModel(GroupState state, int parentNumber, RoundInputs inputs)
       throws IOException {
-    Version previous = Rounds.parseVersion(state.getVersions(parentNumber));
+    Version previous = Rounds.parseVersion(Chains.getVersion(state, parentNumber));
     Model base = pinned;
     if (base == null
         || !listFiles(base.version()).equals(listFiles(previous))
@@ -125,7 +126,7 @@ final class DeltaModels {
   private Model leaseBase(GroupState state, int lastNumber, Deque<Version> steps)
       throws IOException {
     for (int number = lastNumber; ; number = Versions.getParentNumber(steps.getFirst())) {
-      Version version = Rounds.parseVersion(state.getVersions(number));
+      Version version = Rounds.parseVersion(Chains.getVersion(state, number));
       boolean hasFiles = RecoveryTransitions.hasFiles(state, number);
       boolean isBase = hasFiles && !(version.hasPackedAggregate() && version.hasDelta());
       List<FileLease> leases = new ArrayList<>();

@@ -9,6 +9,7 @@ import java.util.List;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
 import org.nareva.aggregator.serving.CachedFiles;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.Derivations;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tasks;
@@ -107,20 +108,20 @@ public final class DerivationScheduler implements AutoCloseable {
 
   /** Keeps the files that the next round needs, and those for readers and sites that lag. */
   private void cacheLatestVersion(GroupState state) throws IOException, InterruptedException {
-    int count = state.getVersionsCount();
-    if (count < 2 || state.getVersions(count - 1).equals(cachedRecord)) {
+    int count = Chains.countVersions(state);
+    if (count < 2 || Chains.getVersion(state, count - 1).equals(cachedRecord)) {
       return;
     }
     List<BlobRef> files = Derivations.getDerivedModelFiles(Rounds.getLatestVersion(state));
     CachedFiles cache = deriver.derivedFiles.cache;
     List<BlobRef> retainedFiles = new ArrayList<>(files);
-    retainedFiles.add(Rounds.parseVersion(state.getVersions(count - 2)).getWeights());
+    retainedFiles.add(Rounds.parseVersion(Chains.getVersion(state, count - 2)).getWeights());
     for (TaskIndex.Entry task : Tasks.listOpenTasks(state, replica.getRoster())) {
       retainedFiles.addAll(
           Derivations.getDerivedModelFiles(
-              Rounds.parseVersion(state.getVersions(task.getLatestNumber()))));
+              Rounds.parseVersion(Chains.getVersion(state, task.getLatestNumber()))));
     }
-    state.getVersionsList().subList(Math.max(0, count - RETAINED_DELTA_COUNT), count).stream()
+    Chains.listVersions(state).subList(Math.max(0, count - RETAINED_DELTA_COUNT), count).stream()
         .map(Rounds::parseVersion)
         .filter(Version::hasDelta)
         .forEach(version -> retainedFiles.add(version.getDelta()));
@@ -128,6 +129,6 @@ public final class DerivationScheduler implements AutoCloseable {
     for (BlobRef file : files) {
       cache.leaseFile(file).close();
     }
-    cachedRecord = state.getVersions(count - 1);
+    cachedRecord = Chains.getVersion(state, count - 1);
   }
 }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.serving.CachedFiles;
 import org.nareva.aggregator.serving.FileLease;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.RecoveryTransitions;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tasks;
@@ -111,7 +112,7 @@ final class DerivedFiles {
   /** Every state of a run has the same optimizer, so the nearest one decides. */
   private synchronized boolean producesDelta(
       GroupState state, int previousNumber, Roster task, int mechanism) throws IOException {
-    Version previous = Rounds.parseVersion(state.getVersions(previousNumber));
+    Version previous = Rounds.parseVersion(Chains.getVersion(state, previousNumber));
     if (previous.hasDelta()) {
       return true;
     }
@@ -124,7 +125,7 @@ final class DerivedFiles {
   }
 
   private synchronized FloatTensors loadState(GroupState state, int number) throws IOException {
-    BlobRef file = Rounds.parseVersion(state.getVersions(number)).getOptimizerState();
+    BlobRef file = Rounds.parseVersion(Chains.getVersion(state, number)).getOptimizerState();
     if (loadedState == null || !loadedState.file().equals(file)) {
       loadedState = new LoadedState(file, readState(state, number));
     }
@@ -228,8 +229,8 @@ final class DerivedFiles {
         .applied
         .files
         .findDerivingVersion(Blobs.toId(file))
-        .filter(number -> number < state.getVersionsCount())
-        .map(number -> Rounds.parseVersion(state.getVersions(number)))
+        .filter(number -> number < Chains.countVersions(state))
+        .map(number -> Rounds.parseVersion(Chains.getVersion(state, number)))
         .orElseThrow(() -> new NoSuchFileException(Hashes.toHex(file.getHash())));
   }
 
@@ -272,7 +273,7 @@ final class DerivedFiles {
   private FileLease findBase(GroupState state, int lastNumber, Deque<Version> steps)
       throws IOException {
     for (int number = lastNumber; ; number = Versions.getParentNumber(steps.getFirst())) {
-      Version version = Rounds.parseVersion(state.getVersions(number));
+      Version version = Rounds.parseVersion(Chains.getVersion(state, number));
       Optional<FileLease> copy = findLocalCopy(version.getOptimizerState());
       if (copy.isPresent()) {
         return copy.get();

@@ -11,6 +11,7 @@ import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.copies.RegionClients;
 import org.nareva.aggregator.copies.RegionalCopies;
 import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Derivations;
 import org.nareva.aggregator.state.RecoveryTransitions;
@@ -59,13 +60,11 @@ public final class FileRepair implements AutoCloseable {
   public Set<String> checkVersions() throws IOException, InterruptedException {
     regionalCopies.discardListings();
     Set<Long> lostNumbers = new HashSet<>();
-    replica
-        .getState()
-        .getVersionsList()
+    Chains.listVersions(replica.getState())
         .forEach(record -> lostNumbers.addAll(Rounds.parseVersion(record).getLostVersionsList()));
     lostNumbers.retainAll(Set.copyOf(replica.getState().getRecovery().getMissingVersionsList()));
     // Ascending, since a derivation needs the previous version.
-    for (int number = 0; number < replica.getState().getVersionsCount(); number++) {
+    for (int number = 0; number < Chains.countVersions(replica.getState()); number++) {
       if (!lostNumbers.contains((long) number) && !repairVersion(number).isEmpty()) {
         return recordLosses();
       }
@@ -116,7 +115,7 @@ public final class FileRepair implements AutoCloseable {
 
   /** Includes the versions that were lost before: a later one may follow from their other files. */
   private Set<String> recordLosses() throws IOException, InterruptedException {
-    for (int number = 0; number < replica.getState().getVersionsCount(); number++) {
+    for (int number = 0; number < Chains.countVersions(replica.getState()); number++) {
       List<BlobRef> absentFiles = repairVersion(number);
       Set<String> holderIds = findPossibleHolders(absentFiles, /* includesRegions= */ true);
       if (!holderIds.isEmpty()) {
@@ -194,7 +193,7 @@ public final class FileRepair implements AutoCloseable {
         // No replica would endorse the record of a loss that has ended.
         if (replica.group.isLeader()
             && !state.getRecovery().getInProgress()
-            && ServedVersions.isServed(state, state.getVersionsCount() - 1L)) {
+            && ServedVersions.isServed(state, Chains.countVersions(state) - 1L)) {
           retryVersions(state.getRecovery().getMissingVersionsList());
         }
       }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.GroupFailures;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.recovery.Certifier;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.RecoveryTransitions;
 import org.nareva.aggregator.state.Rounds;
@@ -137,7 +138,7 @@ public final class ModelPublisher {
         certifier.requireAvailable(state);
         validateApprovedVersion(state, request);
         validateKnownTaskCount(state, request);
-        ByteString previousHash = Hashes.compute(state.getVersionsList().getLast());
+        ByteString previousHash = Hashes.compute(Chains.listVersions(state).getLast());
         if ((request.hasFile() && file == null)
             || !OperatorApprovals.getPreviousHash(request.getApproval()).equals(previousHash)) {
           return PublishReply.newBuilder().setPreviousHash(previousHash).build();
@@ -197,7 +198,7 @@ public final class ModelPublisher {
       throw new RefusedException(
           Reason.INVALID_MODEL, "the file has %d bytes, expected 1 to %d".formatted(size, maxSize));
     }
-    int versionCount = replica.getState().getVersionsCount();
+    int versionCount = Chains.countVersions(replica.getState());
     long number = request.getRepublishedVersion();
     if (number < 0 || number >= Math.max(1, versionCount)) {
       throw new RefusedException(Reason.NOT_FOUND, "version " + number + " does not exist");
@@ -227,7 +228,7 @@ public final class ModelPublisher {
       return;
     }
     if (number < 0
-        || number >= state.getVersionsCount()
+        || number >= Chains.countVersions(state)
         || !RecoveryTransitions.hasFiles(state, number)) {
       throw new RefusedException(
           Reason.NOT_FOUND, "version " + number + " does not exist, or has lost its files");
@@ -287,7 +288,8 @@ public final class ModelPublisher {
   private Version.Builder prepareRepublished(
       GroupState state, PublishRequest request, VersionWriter versionWriter)
       throws IOException, InterruptedException {
-    Version earlier = Rounds.parseVersion(state.getVersions((int) request.getRepublishedVersion()));
+    Version earlier =
+        Rounds.parseVersion(Chains.getVersion(state, (int) request.getRepublishedVersion()));
     TensorInfo weights = TensorFile.readInfo(obtainFile(earlier.getWeights()));
     checkLayout(state, request, weights, versionWriter.getTaskRoster().getSettings().dimension());
     // Repairs this replica's copy, from which the others get theirs if they lack one.

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.serving.CachedFiles;
 import org.nareva.aggregator.serving.FileLease;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
@@ -63,7 +64,7 @@ record RegionalOrigin(LocalReplica replica, GroupClient national, Supplier<ByteS
   @Override
   public boolean tryCreateFile(BlobRef file, Path target, CachedFiles cache)
       throws IOException, InterruptedException {
-    List<ByteString> records = replica.getState().getCopies().getRecordsList();
+    List<ByteString> records = Chains.listRecords(replica.getState().getCopies());
     Version version =
         Stream.concat(Stream.of(latestRecord.get()), records.reversed().stream().limit(1))
             .map(Rounds::parseVersion)

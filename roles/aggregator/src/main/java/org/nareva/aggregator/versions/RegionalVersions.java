@@ -10,6 +10,7 @@ import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.http.VersionSource;
 import org.nareva.aggregator.serving.CachedFiles;
 import org.nareva.aggregator.serving.FileSource;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.RegionalRecords;
 import org.nareva.client.GroupClient;
@@ -55,7 +56,7 @@ public final class RegionalVersions implements VersionSource {
 
   @Override
   public VersionChain getChain(ChainRequest request) throws InterruptedException {
-    List<ByteString> records = replica.getState().getCopies().getRecordsList();
+    List<ByteString> records = Chains.listRecords(replica.getState().getCopies());
     if (request.getLast() >= 0
         && findRecord(request.getLast())
             .filter(last -> RecordChains.containsRecord(records, last))

@@ -14,6 +14,7 @@ import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.serving.FileLease;
 import org.nareva.aggregator.signing.ResultCache;
 import org.nareva.aggregator.signing.SummarySignatures;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.Derivations;
 import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.Rosters;
@@ -188,9 +189,9 @@ public final class VersionDeriver {
       var _ = replica.getPayloads().put(output -> derivedFiles.copyFile(file, output));
     } else if (Hashes.compute(roster).equals(file.getHash())) {
       var _ = replica.getPayloads().put(roster::writeTo);
-    } else if (state.getVersionsCount() > 0
-        && RecordChains.getFiles(state.getVersions(0)).contains(file)) {
-      new VersionWriter(replica).restoreInitial(Rounds.parseVersion(state.getVersions(0)));
+    } else if (Chains.countVersions(state) > 0
+        && RecordChains.getFiles(Chains.getVersion(state, 0)).contains(file)) {
+      new VersionWriter(replica).restoreInitial(Rounds.parseVersion(Chains.getVersion(state, 0)));
     }
   }
 

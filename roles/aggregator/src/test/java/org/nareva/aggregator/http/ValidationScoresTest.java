@@ -35,8 +35,8 @@ class ValidationScoresTest {
       GroupState.Builder state = GroupState.newBuilder();
       state.getRecoveryBuilder().getServedBuilder().setCount(2);
       return state
-          .addVersions(Version.getDefaultInstance().toByteString())
-          .addVersions(Version.newBuilder().setNumber(1).build().toByteString())
+          .addRecentVersions(Version.getDefaultInstance().toByteString())
+          .addRecentVersions(Version.newBuilder().setNumber(1).build().toByteString())
           .build();
     }
 
@@ -75,7 +75,7 @@ class ValidationScoresTest {
         source.weightsFile(), output -> ModelFile.write(output, new float[DIMENSION]));
     GroupState state =
         source.getState().toBuilder()
-            .addVersions(Version.newBuilder().setNumber(2).build().toByteString())
+            .addRecentVersions(Version.newBuilder().setNumber(2).build().toByteString())
             .build();
 
     try (var scores = new ValidationScores(createConfig(directory, csv), source)) {

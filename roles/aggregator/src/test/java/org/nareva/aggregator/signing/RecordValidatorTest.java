@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.config.FederationDirectory;
 import org.nareva.config.FederationFile;
@@ -111,10 +112,10 @@ class RecordValidatorTest {
   void invalidCommittedRecordAuthorizesNoLaterOne() throws IOException {
     Version.Builder round = createRound(2, 0, 1, 2, 3, 4);
     assertValidAndSave(round);
-    state.addVersions(createRound(1).build().toByteString());
+    state.addRecentVersions(createRound(1).build().toByteString());
     assertInvalid(round.setNumber(3), "trained from the previous version");
 
-    state.addVersions(createSupplied().build().toByteString());
+    state.addRecentVersions(createSupplied().build().toByteString());
     assertInvalid(
         createSupplied().setOrigin(Origin.RESTORED).setRepublishedVersion(3),
         "signature of operator is invalid");
@@ -160,7 +161,7 @@ class RecordValidatorTest {
   }
 
   private Version.Builder createRecord(Checkpoint model) throws IOException {
-    List<ByteString> earlier = state.getVersionsList();
+    List<ByteString> earlier = Chains.listVersions(state);
     return Version.newBuilder()
         .setFormatVersion(Versions.FORMAT_VERSION)
         .setNumber(earlier.size())
@@ -193,7 +194,7 @@ class RecordValidatorTest {
 
   private void assertValidAndSave(Version.Builder record) {
     assertThatCode(() -> validateRecord(record)).doesNotThrowAnyException();
-    state.addVersions(record.build().toByteString());
+    state.addRecentVersions(record.build().toByteString());
   }
 
   private void assertInvalid(Version.Builder record, String message) {

@@ -47,7 +47,8 @@ class EarlySpecTest {
   void openFirstRound() {
     BlobRef model = BlobRef.newBuilder().setHash(Hashes.compute(new byte[0])).build();
     Version initial = Version.newBuilder().setWeights(model).build();
-    national.state = national.state.toBuilder().setVersions(0, initial.toByteString()).build();
+    national.state =
+        national.state.toBuilder().setRecentVersions(0, initial.toByteString()).build();
     reportCounts(40, 10, 10);
     applyProposals(Duration.ZERO);
   }
@@ -102,7 +103,7 @@ class EarlySpecTest {
   void firstSpecWaitsAMinuteForARegionThatMayBeStarting() {
     national.state =
         new TestGroup(Tier.NATIONAL)
-            .state.toBuilder().setVersions(0, national.state.getVersions(0)).build();
+            .state.toBuilder().setRecentVersions(0, Chains.getVersion(national.state, 0)).build();
     reportCounts(40, 10);
 
     applyProposals(Duration.ZERO);

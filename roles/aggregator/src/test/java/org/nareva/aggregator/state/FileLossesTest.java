@@ -40,7 +40,7 @@ class FileLossesTest {
   }
 
   private void serveVersion(Version.Builder version) {
-    state.addVersions(version.setNumber(state.getVersionsCount()).build().toByteString());
-    state.getRecoveryBuilder().getServedBuilder().setCount(state.getVersionsCount());
+    state.addRecentVersions(version.setNumber(Chains.countVersions(state)).build().toByteString());
+    state.getRecoveryBuilder().getServedBuilder().setCount(Chains.countVersions(state));
   }
 }

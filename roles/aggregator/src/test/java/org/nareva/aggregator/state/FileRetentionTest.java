@@ -90,7 +90,7 @@ class FileRetentionTest {
 
   private static CopyState createCopies(List<ByteString> records) {
     CopyState.Builder copies =
-        CopyState.newBuilder().addAllRecords(records).setServedCount(records.size());
+        CopyState.newBuilder().addAllRecentRecords(records).setServedCount(records.size());
     records.forEach(record -> copies.addAllFiles(RecordChains.getFiles(record)));
     return copies.build();
   }

@@ -146,10 +146,10 @@ class GroupTransitionsTest {
     national.apply(Commands.createSeal(1).toBuilder());
     Version.Builder version = Version.newBuilder().setNumber(1).setRound(1);
     national.assertRefused(createSave(version.setPreviousHash(ByteString.EMPTY)), Reason.MALFORMED);
-    version.setPreviousHash(Hashes.compute(national.state.getVersions(0)));
+    version.setPreviousHash(Hashes.compute(Chains.getVersion(national.state, 0)));
     national.apply(createSave(version));
     national.assertRefused(createSave(version), Reason.ROUND_CLOSED);
-    assertThat(national.state.getVersionsCount()).isEqualTo(2);
+    assertThat(Chains.countVersions(national.state)).isEqualTo(2);
   }
 
   @Test

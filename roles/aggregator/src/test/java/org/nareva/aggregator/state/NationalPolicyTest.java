@@ -331,7 +331,8 @@ class NationalPolicyTest {
 
   private void openAndReport(boolean allAnswered, int... siteCounts) {
     Version initial = Version.newBuilder().setWeights(MODEL).build();
-    national.state = national.state.toBuilder().setVersions(0, initial.toByteString()).build();
+    national.state =
+        national.state.toBuilder().setRecentVersions(0, initial.toByteString()).build();
     Command.Builder open = national.createOpen(1, siteCounts.length);
     open.getOpenBuilder().setModel(MODEL);
     national.apply(open);

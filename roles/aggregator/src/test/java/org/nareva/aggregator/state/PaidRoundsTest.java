@@ -83,7 +83,7 @@ class PaidRoundsTest {
         Version.newBuilder()
             .setNumber(1)
             .setRound(5)
-            .setPreviousHash(Hashes.compute(national.state.getVersions(0)))
+            .setPreviousHash(Hashes.compute(Chains.getVersion(national.state, 0)))
             .build();
     national.apply(Commands.forRound(5).setSave(version.toByteString()));
 

@@ -23,7 +23,7 @@ class PublishModelTest {
     group.assertRefused(createPublication("a"), Reason.ROUND_NOT_READY);
     group.apply(Commands.createRefusal(1, Reason.BELOW_FLOOR, "").toBuilder());
     group.apply(createPublication("a"));
-    assertThat(group.state.getVersionsCount()).isEqualTo(2);
+    assertThat(Chains.countVersions(group.state)).isEqualTo(2);
   }
 
   @Test
@@ -34,7 +34,7 @@ class PublishModelTest {
     group.apply(first);
     group.apply(createPublication("a"));
     group.assertRefused(concurrent, Reason.ROUND_NOT_READY);
-    assertThat(group.state.getVersionsCount()).isEqualTo(2);
+    assertThat(Chains.countVersions(group.state)).isEqualTo(2);
   }
 
   @Test
@@ -64,7 +64,7 @@ class PublishModelTest {
     group.assertRefused(
         createPublication("a", Version.newBuilder().setRoster(WEIGHTS)), Reason.ROUND_NOT_READY);
     group.apply(createPublication("a", Version.newBuilder().setRoster(roster)));
-    assertThat(group.state.getVersionsCount()).isEqualTo(2);
+    assertThat(Chains.countVersions(group.state)).isEqualTo(2);
   }
 
   private Command.Builder createPublication(String requestId) {
@@ -74,8 +74,8 @@ class PublishModelTest {
   private Command.Builder createPublication(String requestId, Version.Builder record) {
     Version version =
         record
-            .setNumber(group.state.getVersionsCount())
-            .setPreviousHash(Hashes.compute(group.state.getVersionsList().getLast()))
+            .setNumber(Chains.countVersions(group.state))
+            .setPreviousHash(Hashes.compute(Chains.listVersions(group.state).getLast()))
             .setWeights(WEIGHTS)
             .setRequestId(ByteString.copyFromUtf8(requestId))
             .build();

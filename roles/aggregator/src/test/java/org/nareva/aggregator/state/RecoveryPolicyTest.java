@@ -115,8 +115,8 @@ class RecoveryPolicyTest {
     List<ByteString> chain = TestChains.createChain(5000, 1);
     CopyState copies = CopyState.getDefaultInstance();
     group.state = GroupTransitions.INITIAL_STATE;
-    while (copies.getRecordsCount() < chain.size()) {
-      List<ByteString> page = RecordChains.getPage(chain, copies.getRecordsCount());
+    while (Chains.listRecords(copies).size() < chain.size()) {
+      List<ByteString> page = RecordChains.getPage(chain, Chains.listRecords(copies).size());
       ChainUpdate update =
           ChainUpdate.newBuilder()
               .addAllEarlierRecords(page.subList(0, page.size() - 1))
@@ -128,7 +128,9 @@ class RecoveryPolicyTest {
     }
     applyRecovery(RecoveryCommand.newBuilder().setRestoreFiles(4998));
 
-    assertThat(group.state.getVersionsList()).isEqualTo(chain).isEqualTo(copies.getRecordsList());
+    assertThat(Chains.listVersions(group.state))
+        .isEqualTo(chain)
+        .isEqualTo(Chains.listRecords(copies));
     FinishRecovery.Builder finish = planFinish(NO_CHECKPOINT, 0);
     Version restored = Rounds.parseVersion(finish.getRestoredVersions(0));
     assertThat(finish.getUsedRound()).isEqualTo(4999);
@@ -141,7 +143,10 @@ class RecoveryPolicyTest {
   void servedRecordIsNeverReplaced() {
     List<ByteString> other = TestChains.createChain(2, 1);
     CopyState copies =
-        CopyState.newBuilder().addRecords(group.state.getVersions(0)).setServedCount(1).build();
+        CopyState.newBuilder()
+            .addRecentRecords(Chains.getVersion(group.state, 0))
+            .setServedCount(1)
+            .build();
     ChainUpdate.Builder update = ChainUpdate.newBuilder().addEarlierRecords(other.getFirst());
     update.getHeadBuilder().setRecord(other.getLast());
 

@@ -20,7 +20,7 @@ class RegionalRecordsTest {
             .setTrainingCopy(copy)
             .build();
     CopyState copies =
-        CopyState.newBuilder().addRecords(version.toByteString()).setServedCount(1).build();
+        CopyState.newBuilder().addRecentRecords(version.toByteString()).setServedCount(1).build();
 
     assertThat(RegionalRecords.findPrefetchedFile(copies))
         .isEqualTo(isPrefetched ? Optional.of(copy) : Optional.empty());

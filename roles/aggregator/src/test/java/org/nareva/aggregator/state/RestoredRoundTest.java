@@ -46,7 +46,7 @@ class RestoredRoundTest {
         Version.newBuilder()
             .setNumber(1)
             .setRound(1)
-            .setPreviousHash(Hashes.compute(national.state.getVersions(0)))
+            .setPreviousHash(Hashes.compute(Chains.getVersion(national.state, 0)))
             .build();
     var restore = RestoreRecords.newBuilder().addRecords(saved.toByteString());
     applyRecovery(national, RecoveryCommand.newBuilder().setRestoreRecords(restore));

@@ -41,7 +41,10 @@ class RoundHistoryTest {
 
   @Test
   void servedVersionKeepsItsSaveTimeWhileTheNextIsUnserved() {
-    var state = group.state.toBuilder().addVersions(ByteString.EMPTY).addVersions(ByteString.EMPTY);
+    var state =
+        group.state.toBuilder()
+            .addRecentVersions(ByteString.EMPTY)
+            .addRecentVersions(ByteString.EMPTY);
     state.getRecoveryBuilder().getServedBuilder().setCount(2);
     state
         .getHistoryBuilder()
@@ -55,7 +58,7 @@ class RoundHistoryTest {
 
   @Test
   void recoveredVersionNeverHasTheTimeOfTheRecovery() {
-    var state = group.state.toBuilder().addVersions(ByteString.EMPTY);
+    var state = group.state.toBuilder().addRecentVersions(ByteString.EMPTY);
     state.getRecoveryBuilder().setRecoveredCount(2).getServedBuilder().setCount(2);
     state.getHistoryBuilder().setVersionSavedAtMillis(2000);
     assertThat(RoundHistory.getServedVersionSavedAtMillis(state.build())).isZero();
@@ -122,7 +125,7 @@ class RoundHistoryTest {
     Roster roster = new TestRoster(directory, Schedule.DEFAULT).roster;
     var state = group.state.toBuilder();
     for (int round = 1; round <= 3; round++) {
-      state.addVersions(
+      state.addRecentVersions(
           Version.newBuilder().setNumber(round).setRound(round).build().toByteString());
       state.getHistoryBuilder().addRoundsBuilder().setRound(round).setVersion(round);
       state.getHistoryBuilder().putSitesBuilderIfAbsent("site-" + round).setIncludedRound(round);
@@ -138,7 +141,7 @@ class RoundHistoryTest {
         .map(SiteHistory::getIncludedIsLowerBound)
         .containsExactly(true, false);
 
-    state.setVersions(3, ByteString.EMPTY);
+    state.setRecentVersions(3, ByteString.EMPTY);
     assertThat(RoundHistory.createSiteHistories(state.build(), roster))
         .containsEntry("site-3", SiteHistory.newBuilder().setIncludedIsLowerBound(true).build());
   }

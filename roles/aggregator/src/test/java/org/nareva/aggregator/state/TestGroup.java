@@ -39,7 +39,7 @@ final class TestGroup {
   }
 
   void serveVersions() {
-    var prefix = ServedPrefix.newBuilder().setCount(state.getVersionsCount());
+    var prefix = ServedPrefix.newBuilder().setCount(Chains.countVersions(state));
     apply(Commands.createRecovery(RecoveryCommand.newBuilder().setSetServed(prefix)).toBuilder());
   }
 
