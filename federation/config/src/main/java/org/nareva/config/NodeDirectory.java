@@ -129,8 +129,8 @@ public final class NodeDirectory {
     // A policy file that was deleted, or left behind when the ledger moved here, must not be
     // replaced by limits that others chose.
     boolean hasRun =
-        Files.exists(dataDirectory)
-            && (Files.exists(rosterFile) || ConfigFiles.hasEntries(dataDirectory));
+        !Files.notExists(dataDirectory)
+            && (!Files.notExists(rosterFile) || ConfigFiles.hasEntries(dataDirectory));
     if (self.role() == Role.SITE && Files.notExists(policyFile) && !hasRun) {
       var policy = SitePolicy.create(roster.getSettings(), /* trustsTrainerClipping= */ false);
       writer.write(policyFile, policy.toToml().getBytes(StandardCharsets.UTF_8));
@@ -196,32 +196,38 @@ public final class NodeDirectory {
 
   /** Returns whether a release without certificates stored {@code roster} as the active one. */
   boolean hasMigratedRoster(Roster roster) {
-    try {
-      return roster
-          .toBytes()
-          .equals(ByteString.copyFrom(ConfigFiles.read(dataDirectory.resolve(ROSTER_FILE_NAME))));
-    } catch (ConfigException _) {
-      return false;
-    }
+    return readStoredRosters().filter(roster.toBytes()::equals).isPresent();
   }
 
   boolean hasCertifiedRoster() {
     return findStoredRosters().filter(stored -> stored.active().isCertified()).isPresent();
   }
 
-  private Optional<RosterState> findStoredRosters() {
+  /** Throws if the file is unreadable: an installed roster must not replace a later one. */
+  private Optional<ByteString> readStoredRosters() {
     Path file = dataDirectory.resolve(ROSTER_FILE_NAME);
+    return Files.notExists(file)
+        ? Optional.empty()
+        : Optional.of(ByteString.copyFrom(ConfigFiles.read(file)));
+  }
+
+  private Optional<RosterState> findStoredRosters() {
+    Optional<ByteString> content = readStoredRosters();
+    if (content.isEmpty()) {
+      return Optional.empty();
+    }
     try {
-      RosterSet stored = RosterSet.parseFrom(ConfigFiles.read(file));
+      RosterSet stored = RosterSet.parseFrom(content.get());
       if (!stored.hasActive()) {
-        return Optional.of(RosterState.createInstalled(RosterFiles.load(file, rootPublicKey)));
+        return Optional.of(
+            RosterState.createInstalled(RosterFiles.verifyOnce(content.get(), rootPublicKey)));
       }
       CertifiedRoster active = parseStored(stored.getActive());
       return Optional.of(
           new RosterState(
               active, stored.hasPublished() ? parseStored(stored.getPublished()) : active));
-    } catch (ConfigException | InvalidProtocolBufferException _) {
-      // Absent, damaged or under another root key. The node fetches its rosters again.
+    } catch (IllegalArgumentException | InvalidProtocolBufferException _) {
+      // Damaged, or under another root key. The node fetches its rosters again.
       return Optional.empty();
     }
   }

@@ -61,7 +61,10 @@ public interface Payloads {
    */
   Path getHashed(BlobId id) throws IOException;
 
-  /** Returns the ids of the peers that report a complete copy of {@code id}, or do not answer. */
+  /**
+   * Returns the ids of the replicas, this one included, that have a complete or an unreadable copy
+   * of {@code id}, or do not answer.
+   */
   Set<String> findPossibleHolders(BlobId id) throws InterruptedException;
 
   /** Returns whether a complete local copy exists, without verifying it. */

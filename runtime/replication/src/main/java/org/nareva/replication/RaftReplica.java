@@ -80,6 +80,7 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
     health = new HealthProbes(config, network, this::getVoters, store.work);
     payloads =
         new ReplicatedPayloads(
+            config.selfId(),
             store,
             network,
             this::getVoters,

@@ -146,8 +146,9 @@ public final class VersionFileCopier {
   }
 
   /**
-   * Handles a file that no replica supplies. A version's file is removed from the listing, so that
-   * a national recovery does not wait for it, and is then copied again.
+   * Handles a file that no replica supplies. A version's file that every replica denies having is
+   * removed from the listing, so that a national recovery does not wait for it, and is then copied
+   * again. One that is only unreadable stays listed, and a download replaces it.
    */
   private void recoverFile(BlobId id) throws IOException, InterruptedException {
     BlobRef file = Blobs.toRef(id);
@@ -155,14 +156,15 @@ public final class VersionFileCopier {
       return;
     }
     try {
-      if (getCopies().getFilesList().contains(file)
-          && replica.group.isLeader()
-          && replica.getPayloads().findPossibleHolders(id).isEmpty()) {
+      boolean isListed = getCopies().getFilesList().contains(file);
+      Set<String> holderIds = isListed ? replica.getPayloads().findPossibleHolders(id) : Set.of();
+      if (isListed && replica.group.isLeader() && holderIds.isEmpty()) {
         removeFiles(Set.of(file));
         hasUnlistedFile = true;
         replica.applied.stateChanged.raise();
       }
-      if (file.equals(replica.getRound().getModel())) {
+      if (file.equals(replica.getRound().getModel())
+          || holderIds.contains(replica.config.getSelf().id())) {
         var _ = replica.getPayloads().put(output -> downloadFile(file, output));
       }
     } catch (RefusedException | UnavailableException e) {

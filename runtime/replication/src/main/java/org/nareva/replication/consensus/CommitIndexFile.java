@@ -33,7 +33,7 @@ final class CommitIndexFile {
   OptionalLong readIndex() throws IOException {
     byte[] content;
     try {
-      content = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+      content = Files.notExists(file) ? new byte[0] : Files.readAllBytes(file);
     } catch (IOException e) {
       if (!hasPeers) {
         throw new IOException("cannot read " + file + ": " + e.getMessage(), e);

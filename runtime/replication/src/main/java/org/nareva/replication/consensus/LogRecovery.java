@@ -8,24 +8,22 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
-import org.apache.ratis.util.SizeInBytes;
 import org.nareva.storage.DurableFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Repairs what a crash can leave in Ratis's directory and Ratis cannot start from. */
 final class LogRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
   private static final String OPEN_SEGMENT_PREFIX = "log_inprogress_";
 
   private LogRecovery() {}
@@ -62,7 +60,8 @@ final class LogRecovery {
    * Deletes the leftover segments that an installed snapshot supersedes, and cuts off a torn write.
    * Returns an index of the remaining log that is known to be committed, or -1.
    *
-   * @throws IOException if a group of one replica lacks a committed entry; no file is changed
+   * @throws IOException if a segment is unreadable, or a group of one replica lacks a committed
+   *     entry; no file is changed
    */
   static long repairLog(
       RaftStorage storage, long snapshotIndex, CommitIndexFile indexFile, StaleMarker staleMarker)
@@ -71,7 +70,7 @@ final class LogRecovery {
     boolean allowsCut = indexFile.hasPeers || storedIndex.isPresent();
     List<Segment> segments = new ArrayList<>();
     long lastIndex = snapshotIndex;
-    for (LogSegmentPath path : LogSegmentPath.getLogSegmentPaths(storage)) {
+    for (LogSegmentPath path : listSegments(storage.getStorageDir().getRoot().toPath())) {
       Segment segment = readSegment(path, allowsCut);
       segments.add(segment);
       if (segment.lastIndex - segment.entryCount <= lastIndex) {
@@ -123,20 +122,18 @@ final class LogRecovery {
 
   private static Segment readSegment(LogSegmentPath segment, boolean allowsDamage)
       throws IOException {
-    AtomicLong validSize = new AtomicLong(SegmentedRaftLogFormat.getHeaderLength());
-    AtomicLong lastIndex = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
-    int entryCount =
-        LogSegment.readSegmentFile(
-            segment.getPath().toFile(),
-            segment.getStartEnd(),
-            SizeInBytes.valueOf(RaftSettings.MAX_ENTRY_SIZE),
-            allowsDamage ? Log.CorruptionPolicy.WARN_AND_RETURN : Log.CorruptionPolicy.EXCEPTION,
-            null,
-            entry -> {
-              validSize.addAndGet(computeStoredSize(entry));
-              lastIndex.set(entry.getIndex());
-            });
-    return new Segment(segment.getPath(), entryCount, lastIndex.get(), validSize.get());
+    SegmentContent content = SegmentContent.readFile(segment);
+    if (!allowsDamage) {
+      content.requireIntact();
+    } else if (content.isDamaged()) {
+      LOGGER.warn("{} is damaged at offset {}", content.path(), content.validSize());
+    }
+    List<LogEntryProto> entries = content.entries();
+    return new Segment(
+        content.path(),
+        entries.size(),
+        entries.isEmpty() ? RaftLog.INVALID_LOG_INDEX : entries.getLast().getIndex(),
+        content.validSize());
   }
 
   private static void cutSegment(Segment segment, long snapshotIndex) throws IOException {
@@ -149,15 +146,13 @@ final class LogRecovery {
     }
   }
 
-  /** Ratis preallocates a segment with zeros. */
-  static boolean hasDataAfter(Path segment, long offset) throws IOException {
-    byte[] content = Files.readAllBytes(segment);
-    return IntStream.range((int) offset, content.length).anyMatch(index -> content[index] != 0);
-  }
-
-  /** An entry is stored as a variable-length size, the message and a 4-byte checksum. */
-  static int computeStoredSize(LogEntryProto entry) {
-    return CodedOutputStream.computeMessageSizeNoTag(entry) + Integer.BYTES;
+  /** Returns the segments of the log in the directory {@code group}, in ascending order. */
+  static List<LogSegmentPath> listSegments(Path group) throws IOException {
+    return listFiles(group.resolve("current"), "log_*").stream()
+        .map(LogSegmentPath::matchLogSegment)
+        .filter(Objects::nonNull)
+        .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
+        .toList();
   }
 
   static List<Path> listFiles(Path directory, String glob) throws IOException {

@@ -2,20 +2,13 @@ package org.nareva.replication.consensus;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.regex.Matcher;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.MD5FileUtil;
-import org.apache.ratis.util.SizeInBytes;
 import org.nareva.replication.ReplicatedState;
 
 /** Reads the Raft files of a data directory that no replica uses, and verifies their checksums. */
@@ -40,8 +33,10 @@ public final class LogReplay {
     }
     try {
       LastEntry last = restoreSnapshot(groups.getFirst(), state);
-      for (LogSegmentPath segment : listSegments(groups.getFirst())) {
-        for (LogEntryProto entry : readEntries(segment)) {
+      for (LogSegmentPath segment : LogRecovery.listSegments(groups.getFirst())) {
+        SegmentContent content = SegmentContent.readFile(segment);
+        content.requireIntact();
+        for (LogEntryProto entry : content.entries()) {
           if (entry.getIndex() > last.index + 1) {
             throw new IOException("log entry " + (last.index + 1) + " is missing");
           }
@@ -74,33 +69,5 @@ public final class LogReplay {
       state.restoreSnapshot(SnapshotFormat.readState(content));
     }
     return last;
-  }
-
-  private static List<LogSegmentPath> listSegments(Path group) throws IOException {
-    return LogRecovery.listFiles(group.resolve("current"), "log_*").stream()
-        .map(LogSegmentPath::matchLogSegment)
-        .filter(Objects::nonNull)
-        .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
-        .toList();
-  }
-
-  private static List<LogEntryProto> readEntries(LogSegmentPath segment) throws IOException {
-    Path file = segment.getPath();
-    List<LogEntryProto> entries = new ArrayList<>();
-    LogSegment.readSegmentFile(
-        file.toFile(),
-        segment.getStartEnd(),
-        SizeInBytes.valueOf(RaftSettings.MAX_ENTRY_SIZE),
-        Log.CorruptionPolicy.EXCEPTION,
-        null,
-        entries::add);
-    // Ratis takes an entry whose size passes the file's end for the end of the segment.
-    long validSize =
-        SegmentedRaftLogFormat.getHeaderLength()
-            + entries.stream().mapToLong(LogRecovery::computeStoredSize).sum();
-    if (LogRecovery.hasDataAfter(file, validSize)) {
-      throw new IOException(file.getFileName() + " is damaged at offset " + validSize);
-    }
-    return entries;
   }
 }

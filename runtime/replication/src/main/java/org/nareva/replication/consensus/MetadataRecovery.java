@@ -3,19 +3,19 @@ package org.nareva.replication.consensus;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
-import org.apache.ratis.server.RaftServerConfigKeys.Log;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
-import org.apache.ratis.util.SizeInBytes;
 import org.nareva.storage.DurableFiles;
 
 /**
@@ -24,6 +24,27 @@ import org.nareva.storage.DurableFiles;
  */
 final class MetadataRecovery {
   private MetadataRecovery() {}
+
+  /**
+   * Reads every file under {@code path}. Ratis ignores a failed read of its snapshots, its voters
+   * or a file's attributes, and would start and write as if those were absent.
+   */
+  static void requireReadable(Path path) throws IOException {
+    boolean isDirectory;
+    try {
+      isDirectory = Files.readAttributes(path, BasicFileAttributes.class).isDirectory();
+      if (!isDirectory) {
+        try (InputStream input = Files.newInputStream(path)) {
+          input.transferTo(OutputStream.nullOutputStream());
+        }
+      }
+    } catch (IOException e) {
+      throw new IOException("cannot read " + path + ": " + e, e);
+    }
+    for (String name : isDirectory ? DurableFiles.listNames(path) : List.<String>of()) {
+      requireReadable(path.resolve(name));
+    }
+  }
 
   /** Runs before Ratis opens {@code raftDirectory}. */
   static void repairEmptyFiles(Path raftDirectory, String selfId) throws IOException {
@@ -61,17 +82,10 @@ final class MetadataRecovery {
 
   private static long findLastTerm(Path group) throws IOException {
     AtomicLong term = new AtomicLong();
-    for (Path file : LogRecovery.listFiles(group.resolve("current"), "log_*")) {
-      LogSegmentPath segment = LogSegmentPath.matchLogSegment(file);
-      if (segment != null) {
-        LogSegment.readSegmentFile(
-            file.toFile(),
-            segment.getStartEnd(),
-            SizeInBytes.valueOf(RaftSettings.MAX_ENTRY_SIZE),
-            Log.CorruptionPolicy.WARN_AND_RETURN,
-            null,
-            entry -> term.accumulateAndGet(entry.getTerm(), Math::max));
-      }
+    for (LogSegmentPath segment : LogRecovery.listSegments(group)) {
+      SegmentContent.readFile(segment)
+          .entries()
+          .forEach(entry -> term.accumulateAndGet(entry.getTerm(), Math::max));
     }
     for (Path file : listSnapshotFiles(group)) {
       Matcher name =

@@ -93,6 +93,7 @@ public final class RaftNode implements AutoCloseable {
     Path directory = config.dataDirectory().resolve("raft").toAbsolutePath();
     DurableFiles.createDirectories(directory);
     staleMarker = new StaleMarker(config.dataDirectory());
+    MetadataRecovery.requireReadable(directory);
     MetadataRecovery.repairEmptyFiles(directory, config.selfId());
     prober = new FenceProber(config, network, this::getVoters);
     quorum = new QuorumTracker(this::getVoters, changeSignals::release);

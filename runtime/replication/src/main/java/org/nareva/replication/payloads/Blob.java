@@ -52,6 +52,7 @@ final class Blob {
   private final BlobId id;
   private final Path prefixFile;
   private final Path completeFile;
+  private final Path quarantineFile;
   private final SpareFiles spares;
   private final Consumer<IOException> writeFailureHandler;
   private final WorkMonitor work;
@@ -106,6 +107,7 @@ final class Blob {
       BlobId id,
       Path prefixFile,
       Path completeFile,
+      Path quarantineFile,
       SpareFiles spares,
       Consumer<IOException> writeFailureHandler,
       WorkMonitor work) {
@@ -115,7 +117,14 @@ final class Blob {
     this.prefixFile = prefixFile;
     this.completeFile = completeFile;
     this.writeFailureHandler = writeFailureHandler;
-    complete = Files.exists(completeFile);
+    this.quarantineFile = quarantineFile;
+    try {
+      var _ = Files.readAttributes(completeFile, BasicFileAttributes.class);
+      complete = true;
+    } catch (IOException e) {
+      isUnreadable = !(e instanceof NoSuchFileException);
+      readErrorNanos = System.nanoTime() - 2 * REREAD_INTERVAL_NANOS;
+    }
     // An old prefix of the full size loses its last byte, whose append then checks the hash.
     length =
         complete
@@ -147,6 +156,11 @@ final class Blob {
 
   boolean isHashedLocally() {
     return isHashedLocally;
+  }
+
+  /** Returns false only if this disk is proven to have no intact copy. */
+  boolean mayHaveCopy() {
+    return complete || isUnreadable;
   }
 
   /** Throws if the file is unreadable, which must not count as evidence that no copy exists. */
@@ -380,6 +394,7 @@ final class Blob {
 
   private synchronized void markComplete(FileTime modified, Origin fileOrigin) throws IOException {
     Files.deleteIfExists(prefixFile);
+    Files.deleteIfExists(quarantineFile);
     closeAppendChannel();
     parity = null;
     verifiedTime = modified;
@@ -391,9 +406,9 @@ final class Blob {
   }
 
   /**
-   * Returns whether the complete file is intact. A corrupt one is deleted, and an unreadable one
-   * counts as absent until a copy replaces it. Unless {@code rehash} is set, a verified file with
-   * unchanged size and modification time is not read again.
+   * Returns whether the complete file is intact. A corrupt one is quarantined, and an unreadable
+   * one counts as absent until a copy replaces it. Unless {@code rehash} is set, a verified file
+   * with unchanged size and modification time is not read again.
    */
   boolean verify(boolean rehash) throws IOException {
     if (!hasFileToVerify()) {
@@ -421,6 +436,8 @@ final class Blob {
         LOGGER.warn("{} is corrupt", completeFile);
       } catch (NoSuchFileException e) {
         LOGGER.warn("{} is missing", completeFile);
+        deleteFiles();
+        return false;
       } catch (IOException e) {
         if (!ReadErrors.isDamage(e, completeFile)) {
           throw e;
@@ -431,7 +448,7 @@ final class Blob {
         }
         return false;
       }
-      deleteFiles();
+      quarantineFile();
       return false;
     }
   }
@@ -546,6 +563,18 @@ final class Blob {
       }
       deleteFiles();
     }
+  }
+
+  /**
+   * Makes the payload absent, but keeps its file until a verified copy replaces it. A round's
+   * upload is deleted, since nothing replaces it once its round has ended.
+   */
+  synchronized void quarantineFile() throws IOException {
+    if (mayHaveCopy() && !isRecyclable && !Files.notExists(completeFile)) {
+      DurableFiles.move(completeFile, quarantineFile);
+      LOGGER.warn("moved {} to {}", completeFile, quarantineFile);
+    }
+    deleteFiles();
   }
 
   private synchronized void deleteFiles() throws IOException {

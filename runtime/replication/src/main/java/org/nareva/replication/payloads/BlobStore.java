@@ -39,6 +39,7 @@ public final class BlobStore {
   public final WorkMonitor work = new WorkMonitor(System::nanoTime);
   private final Path payloadDirectory;
   private final Path uploadDirectory;
+  private final Path quarantineDirectory;
   private final SpareFiles spares;
   private final Consumer<IOException> writeFailureHandler;
   private final Map<BlobId, Slot> slots = new ConcurrentHashMap<>();
@@ -115,6 +116,8 @@ public final class BlobStore {
       throws IOException {
     payloadDirectory = dataDirectory.resolve("payloads");
     uploadDirectory = dataDirectory.resolve("uploads");
+    quarantineDirectory = dataDirectory.resolve("quarantine");
+    DurableFiles.createDirectories(quarantineDirectory);
     spares = new SpareFiles(uploadDirectory);
     this.writeFailureHandler = writeFailureHandler;
     for (Path directory : List.of(payloadDirectory, uploadDirectory)) {
@@ -127,10 +130,14 @@ public final class BlobStore {
       }
     }
     initialIds =
-        slots.keySet().stream().filter(this::contains).collect(Collectors.toUnmodifiableSet());
+        slots.values().stream()
+            .map(slot -> slot.blob)
+            .filter(Blob::mayHaveCopy)
+            .map(Blob::getId)
+            .collect(Collectors.toUnmodifiableSet());
   }
 
-  /** Returns whether {@code id} was complete on this disk at the start. */
+  /** Returns whether {@code id} was complete, or unreadable, on this disk at the start. */
   boolean isInitial(BlobId id) {
     return initialIds.contains(id);
   }
@@ -170,6 +177,7 @@ public final class BlobStore {
             id,
             uploadDirectory.resolve(name),
             payloadDirectory.resolve(name),
+            quarantineDirectory.resolve(name),
             spares,
             writeFailureHandler,
             work));

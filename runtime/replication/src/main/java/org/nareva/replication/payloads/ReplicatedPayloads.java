@@ -40,6 +40,7 @@ public final class ReplicatedPayloads implements Payloads {
   /** A follower may delete its copy in another leader's term, so no push outlasts its own. */
   private record PushKey(BlobId id, long term) {}
 
+  private final String selfId;
   private final BlobStore store;
   private final PeerNetwork network;
   private final Supplier<Voters> voters;
@@ -56,6 +57,7 @@ public final class ReplicatedPayloads implements Payloads {
    * replica leads, or -1.
    */
   public ReplicatedPayloads(
+      String selfId,
       BlobStore store,
       PeerNetwork network,
       Supplier<Voters> voters,
@@ -63,6 +65,7 @@ public final class ReplicatedPayloads implements Payloads {
       LongSupplier leaderTerm,
       Runnable slowStepListener) {
     this.slowStepListener = slowStepListener;
+    this.selfId = selfId;
     this.store = store;
     this.network = network;
     this.voters = voters;
@@ -187,7 +190,13 @@ public final class ReplicatedPayloads implements Payloads {
 
   @Override
   public Set<String> findPossibleHolders(BlobId id) throws InterruptedException {
-    return PayloadFetcher.findPossibleHolders(id, network.getPeers());
+    Set<String> holderIds = PayloadFetcher.findPossibleHolders(id, network.getPeers());
+    try (BlobStore.Pin pin = store.acquirePin(id)) {
+      if (pin.getBlob().mayHaveCopy()) {
+        holderIds.add(selfId);
+      }
+    }
+    return holderIds;
   }
 
   @Override

@@ -88,6 +88,7 @@ class BlobStoreTest {
             BlobId.compute(content),
             directory.resolve("prefix"),
             file,
+            directory.resolve("quarantined"),
             new SpareFiles(directory),
             writeFailures::add,
             work);
@@ -305,6 +306,24 @@ class BlobStoreTest {
       Thread.sleep(50);
     }
     assertThat(blob.getFile()).hasBinaryContent(content);
+  }
+
+  @Test
+  void corruptFileIsQuarantinedUntilAVerifiedCopyReplacesIt() throws IOException {
+    byte[] content = TestCluster.createContent(1, 1000);
+    Blob blob = createBlob("replica", content);
+    blob.append(0, ByteBuffer.wrap(content));
+    assertThat(blob.seal()).isTrue();
+    byte[] damaged = Arrays.copyOf(content, content.length - 1);
+    Files.write(blob.getFile(), damaged);
+    Path quarantined = directory.resolve("replica/quarantine").resolve(blob.getId().toFileName());
+
+    assertThat(blob.verify(true) || blob.mayHaveCopy()).isFalse();
+    assertThat(quarantined).hasBinaryContent(damaged);
+
+    blob.append(0, ByteBuffer.wrap(content));
+    assertThat(blob.seal()).isTrue();
+    assertThat(quarantined).doesNotExist();
   }
 
   @ParameterizedTest
