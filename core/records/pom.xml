@@ -22,7 +22,13 @@
     <dependency>
       <groupId>dev.hardwood</groupId>
       <artifactId>hardwood-core</artifactId>
-      <version>1.0.1.Final</version>
+      <version>1.1.0.Final</version>
+    </dependency>
+    <!-- Reads the schema that Arrow's writers put in a Parquet file's footer. -->
+    <dependency>
+      <groupId>org.apache.arrow</groupId>
+      <artifactId>arrow-format</artifactId>
+      <version>19.0.0</version>
     </dependency>
     <dependency>
       <groupId>org.apache.commons</groupId>

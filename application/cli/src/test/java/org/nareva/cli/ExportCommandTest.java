@@ -6,10 +6,12 @@ import static org.nareva.cli.CommandResult.runCommand;
 
 import ai.onnxruntime.OnnxTensor;
 import ai.onnxruntime.OrtEnvironment;
+import com.google.common.collect.ImmutableMap;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -82,13 +84,51 @@ class ExportCommandTest {
     assertOnnxScores(output, new double[2][1], new String[][] {{"NA"}, {"NA"}}, expected);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void onnxModelAppliesInequalitiesAndTheDeclaration(int encoding) throws Exception {
+    Files.writeString(
+        directory.resolve("records.toml"),
+        """
+        trailing_separators = true
+        columns = { x = { missing = [999, "hemolyzed"] }, codes = { missing = ["UNK"] } }
+        """);
+    Path output = directory.resolve("model.onnx");
+    String text = "x,codes\n<0.01,UNK,\n0.01,UNK;I10,\n85+,,\n999,,\n>999,,\nhemolyzed,E11,\n";
+    double[] expected = predictAndExport(encoding, List.of("codes"), text, output);
+
+    OrtEnvironment runtime = OrtEnvironment.getEnvironment();
+    double[][] numbers = {{0.01}, {0.01}, {85}, {999}, {999}, {Double.NaN}};
+    String[][] comparators = {{"<"}, {""}, {">"}, {""}, {">"}, {""}};
+    String[][] codes = {{"UNK", ""}, {"UNK", "I10"}, {"", ""}, {"", ""}, {"", ""}, {"E11", ""}};
+    try (var comparatorTensor = OnnxTensor.createTensor(runtime, comparators)) {
+      assertOnnxScores(output, numbers, codes, Map.of("x_comparator", comparatorTensor), expected);
+    }
+  }
+
   private static void assertOnnxScores(
       Path output, double[][] numbers, String[][] codes, double[] expected) throws Exception {
+    assertOnnxScores(output, numbers, codes, Map.of(), expected);
+  }
+
+  private static void assertOnnxScores(
+      Path output,
+      double[][] numbers,
+      String[][] codes,
+      Map<String, OnnxTensor> otherInputs,
+      double[] expected)
+      throws Exception {
     OrtEnvironment runtime = OrtEnvironment.getEnvironment();
     try (var session = runtime.createSession(output.toString());
         var numberTensor = OnnxTensor.createTensor(runtime, numbers);
         var codeTensor = OnnxTensor.createTensor(runtime, codes);
-        var result = session.run(Map.of("x", numberTensor, "codes", codeTensor))) {
+        var result =
+            session.run(
+                ImmutableMap.<String, OnnxTensor>builder()
+                    .put("x", numberTensor)
+                    .put("codes", codeTensor)
+                    .putAll(otherInputs)
+                    .buildOrThrow())) {
       assertThat(
               Arrays.stream((float[][]) result.get(0).getValue())
                   .mapToDouble(row -> row[0])
@@ -228,8 +268,13 @@ class ExportCommandTest {
               .attachTo(ModelFile.createTensors(weights)));
     }
     Path csv = Files.writeString(directory.resolve("records.csv"), text);
-    assertThat(runCommand("model", "export", model, csv, "-o", output).status()).isZero();
-    return runCommand("model", "predict", model, csv)
+    Path declaration =
+        Files.writeString(directory.resolve("records.toml"), "", StandardOpenOption.CREATE);
+    assertThat(
+            runCommand("model", "export", model, csv, "--declaration", declaration, "-o", output)
+                .status())
+        .isZero();
+    return runCommand("model", "predict", model, csv, "--declaration", declaration)
         .out()
         .lines()
         .skip(1)

@@ -166,8 +166,9 @@ public final class CsvRecords implements RecordSource {
         };
     try (var table =
         RecordTable.open(new RecordsInput.File(file), declaration, schema, columns, mode)) {
+      table.skipUnusedFields();
       table.visitRows(
-          (line, cellArray, _) -> {
+          (line, cellArray, fields) -> {
             List<String> cells = Arrays.asList(cellArray);
             Optional<SkippedRow> skippedRow = encoder.encodeRow(line, cellArray, record);
             if (skippedRow.isPresent()) {
@@ -181,6 +182,7 @@ public final class CsvRecords implements RecordSource {
                       record,
                       features,
                       cells.subList(0, features.size()),
+                      column -> fields.get(table.getFieldIndex(column)),
                       cells.subList(firstExtra, cells.size())));
               summary.addRecord(record);
             } catch (InvalidCellException e) {

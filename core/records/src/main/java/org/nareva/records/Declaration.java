@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.dataformat.toml.TomlMapper;
 
 /**
@@ -45,14 +46,16 @@ public record Declaration(
    * @param type of a column that the federation's schema does not describe
    * @param missing further spellings of a missing value
    * @param values all valid categories or codes; empty if any is valid
+   * @param durationUnit in which a number counts a duration
    */
   public record ColumnRules(
       @JsonProperty("type") @Nullable ColumnType type,
       @JsonProperty("missing") List<String> missing,
       @JsonProperty("min") @Nullable Double min,
       @JsonProperty("max") @Nullable Double max,
-      @JsonProperty("values") List<String> values) {
-    static final ColumnRules NONE = new ColumnRules(null, List.of(), null, null, List.of());
+      @JsonProperty("values") List<String> values,
+      @JsonProperty("duration_unit") @Nullable DurationUnit durationUnit) {
+    static final ColumnRules NONE = new ColumnRules(null, List.of(), null, null, List.of(), null);
 
     public ColumnRules {
       missing = List.copyOf(Objects.requireNonNullElse(missing, List.of()));
@@ -62,12 +65,22 @@ public record Declaration(
       }
     }
 
+    /** Returns the elements of {@code missing} that are plain numbers. */
+    public List<Double> listMissingNumbers() {
+      return missing.stream()
+          .map(CellText::normalize)
+          .filter(code -> NumberColumns.countPlainDecimals(code) >= 0)
+          .map(Double::valueOf)
+          .toList();
+    }
+
     boolean hasRange() {
       return min != null || max != null;
     }
 
     ColumnType resolveType() {
-      return Objects.requireNonNullElse(type, hasRange() ? ColumnType.NUMBER : ColumnType.CATEGORY);
+      return Objects.requireNonNullElse(
+          type, hasRange() || durationUnit != null ? ColumnType.NUMBER : ColumnType.CATEGORY);
     }
   }
 
@@ -118,7 +131,15 @@ public record Declaration(
     }
   }
 
-  ColumnRules getRules(String column) {
+  /** Returns the dotted TOML key of one of {@code column}'s rules. */
+  static String formatKey(String column, String rule) {
+    return "columns.%s.%s"
+        .formatted(
+            column.matches("[\\w-]+") ? column : JsonMapper.shared().writeValueAsString(column),
+            rule);
+  }
+
+  public ColumnRules getRules(String column) {
     String name = CellText.normalizeColumnName(column);
     return columns.entrySet().stream()
         .filter(entry -> CellText.normalizeColumnName(entry.getKey()).equals(name))

@@ -9,34 +9,43 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Types;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a query, streamed in one read-only transaction. */
 final class JdbcSource implements RowSource {
   private static final int FETCH_SIZE = 4096;
+  private static final String SQLITE_OPEN_READONLY = "1";
 
   private final RecordsInput.Query query;
   private final List<String> names = new ArrayList<>();
-  private final BitSet listFields = new BitSet();
+  private final List<FieldType> types = new ArrayList<>();
+
+  /** Of a type of the database's own, whose Java class may not print its value. */
+  private final BitSet printedFields = new BitSet();
+
   private final Connection connection;
   private final ResultSet rows;
   private long rowNumber;
 
   JdbcSource(RecordsInput.Query query) throws IOException {
     this.query = query;
-    var credentials = new Properties();
+    var properties = new Properties();
     if (query.user() != null) {
-      credentials.setProperty("user", query.user());
+      properties.setProperty("user", query.user());
     }
     if (query.password() != null) {
-      credentials.setProperty("password", query.password());
+      properties.setProperty("password", query.password());
+    }
+    if (query.url().startsWith("jdbc:sqlite:")) {
+      // This driver is read-only from the start or never, and would create a missing database.
+      properties.setProperty("open_mode", SQLITE_OPEN_READONLY);
     }
     try {
-      connection = DriverManager.getConnection(query.url(), credentials);
+      connection = DriverManager.getConnection(query.url(), properties);
     } catch (SQLException e) {
       throw createError(e);
     }
@@ -49,7 +58,10 @@ final class JdbcSource implements RowSource {
       rows = statement.executeQuery(query.sql());
       for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {
         names.add(rows.getMetaData().getColumnLabel(column));
-        listFields.set(column - 1, rows.getMetaData().getColumnType(column) == Types.ARRAY);
+        int sqlType = rows.getMetaData().getColumnType(column);
+        types.add(classifyType(sqlType, rows.getMetaData().getColumnTypeName(column)));
+        printedFields.set(
+            column - 1, sqlType == Types.OTHER || sqlType == Types.CLOB || sqlType == Types.NCLOB);
       }
     } catch (SQLException e) {
       close();
@@ -63,8 +75,8 @@ final class JdbcSource implements RowSource {
   }
 
   @Override
-  public boolean isList(int fieldIndex) {
-    return listFields.get(fieldIndex);
+  public FieldType getFieldType(int fieldIndex) {
+    return types.get(fieldIndex);
   }
 
   @Override
@@ -80,10 +92,7 @@ final class JdbcSource implements RowSource {
       }
       List<String> fields = new ArrayList<>(names.size());
       for (int column = 1; column <= names.size(); column++) {
-        Object value = rows.getObject(column);
-        fields.add(
-            TypedValues.formatValue(
-                value instanceof Array array ? Arrays.asList((Object[]) array.getArray()) : value));
+        fields.add(TypedValues.formatValue(readValue(column)));
       }
       return new Row(++rowNumber, fields);
     } catch (SQLException e) {
@@ -97,6 +106,55 @@ final class JdbcSource implements RowSource {
       connection.close();
     } catch (SQLException e) {
       throw createError(e);
+    }
+  }
+
+  private @Nullable Object readValue(int column) throws SQLException {
+    if (!types.get(column - 1).isReadable()) {
+      return null;
+    }
+    Object value = printedFields.get(column - 1) ? rows.getString(column) : rows.getObject(column);
+    return value instanceof Array array ? array.getArray() : value;
+  }
+
+  /** PostgreSQL names an array's type by an underscore and its items' type. */
+  private FieldType classifyType(int sqlType, String typeName) throws SQLException {
+    return switch (typeName.toLowerCase(Locale.ROOT)) {
+      case "interval" -> FieldType.DURATION;
+      case "record", "hstore", "xml" -> FieldType.NESTED;
+      // PostgreSQL prints it with the symbol and the separators of the server's locale.
+      case "money" ->
+          query.url().startsWith("jdbc:postgresql:") ? FieldType.EXTENSION : FieldType.VALUE;
+      default ->
+          switch (sqlType) {
+            case Types.ARRAY ->
+                classifyType(findItemType(typeName), typeName.replaceFirst("^_", "")).toList();
+            case Types.STRUCT, Types.SQLXML, Types.REF, Types.JAVA_OBJECT -> FieldType.NESTED;
+            case Types.CHAR,
+                Types.VARCHAR,
+                Types.LONGVARCHAR,
+                Types.NCHAR,
+                Types.NVARCHAR,
+                Types.LONGNVARCHAR,
+                Types.CLOB,
+                Types.NCLOB,
+                Types.OTHER ->
+                FieldType.TEXT;
+            default -> FieldType.VALUE;
+          };
+    };
+  }
+
+  /**
+   * Returns {@link Types#STRUCT} for an array of a composite type, and otherwise {@link
+   * Types#OTHER}.
+   */
+  private int findItemType(String arrayTypeName) throws SQLException {
+    // The name has its schema and quotes unless that is on the search path.
+    String itemName = arrayTypeName.replaceFirst("^(?:\".*\"\\.\")?_(.*?)\"?$", "$1");
+    try (ResultSet composites =
+        connection.getMetaData().getUDTs(null, null, itemName, new int[] {Types.STRUCT})) {
+      return composites.next() ? Types.STRUCT : Types.OTHER;
     }
   }
 

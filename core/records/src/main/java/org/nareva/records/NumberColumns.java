@@ -19,6 +19,19 @@ final class NumberColumns {
       "a number such as 1,234 or 1.234 is ambiguous in this file; declare decimal_separator, or"
           + " export without thousands separators";
 
+  /** What one column's cells show about its notation. */
+  static final class Evidence {
+    final boolean isText;
+    boolean hasAmbiguousFraction;
+    boolean hasUnambiguousFraction;
+    boolean hasLargeInteger;
+
+    /** Unless {@code isText}, the source has printed the numbers, with a decimal point. */
+    Evidence(boolean isText) {
+      this.isText = isText;
+    }
+  }
+
   private final NumberNotation notation;
   private final boolean isDeclared;
   private final int encoding;
@@ -28,8 +41,10 @@ final class NumberColumns {
   /** The count of cells that are valid only in the other notation, less those only in this one. */
   private long contradictionCount;
 
+  private boolean hasProvenNotation;
+
   NumberColumns(RowSource source, Declaration declaration, int encoding) {
-    Character declared = source.isTyped() ? null : declaration.decimalSeparator();
+    Character declared = declaration.decimalSeparator();
     isDeclared = declared != null;
     boolean hasComma = declared == null ? source.getSeparator() == ';' : declared == ',';
     notation = hasComma ? DECIMAL_COMMA : DECIMAL_POINT;
@@ -82,13 +97,33 @@ final class NumberColumns {
     return contradictionCount > 0;
   }
 
-  String normalizeCell(String cell) throws InvalidCellException {
+  /**
+   * Describes a column whose every fraction could be a number with a thousands separator. Another
+   * column's fractions settle that, unless this one also has integers, as in 850 and 1,234.
+   */
+  Optional<String> findAmbiguity(Evidence column) {
+    if (!column.hasAmbiguousFraction
+        || column.hasUnambiguousFraction
+        || (hasProvenNotation && !column.hasLargeInteger)) {
+      return Optional.empty();
+    }
+    boolean hasPoint = notation == DECIMAL_POINT;
+    return Optional.of(
+        "a number such as 1%1$s234 is ambiguous; declare decimal_separator = \"%1$s\" for a fraction, or decimal_separator = \"%2$s\" for 1234"
+            .formatted(hasPoint ? "." : ",", hasPoint ? "," : "."));
+  }
+
+  String normalizeCell(String cell, Evidence column) throws InvalidCellException {
     int decimalCount = cell.length() > MAX_PLAIN_LENGTH ? -1 : countPlainDecimals(cell);
     if (cell.isEmpty() || decimalCount == 0) {
+      column.hasLargeInteger |= cell.length() >= 3;
+      return cell;
+    }
+    if (decimalCount > 0 && !column.isText) {
       return cell;
     }
     if (decimalCount > 0 && notation == DECIMAL_POINT && (isDeclared || decimalCount != 3)) {
-      contradictionCount--;
+      confirmNotation(column);
       return cell;
     }
     Optional<Measurement> parsed =
@@ -96,12 +131,23 @@ final class NumberColumns {
     if (parsed.isEmpty()) {
       return "";
     }
-    double value = selectValue(parsed.get());
-    return parsed.get().comparator() + (encoding >= 5 ? NumberParser.roundNumber(value) : value);
+    Double printed = column.isText ? null : parsed.get().withPoint();
+    double value = printed == null ? selectValue(parsed.get(), column) : printed;
+    return parsed.get().comparator() + formatNumber(value);
+  }
+
+  String formatNumber(double value) {
+    return Double.toString(encoding >= 5 ? NumberParser.roundNumber(value) : value);
+  }
+
+  private void confirmNotation(Evidence column) {
+    contradictionCount--;
+    hasProvenNotation = true;
+    column.hasUnambiguousFraction = true;
   }
 
   /** Never reads 1.234 as 1234 without a declaration. */
-  private double selectValue(Measurement measurement) throws InvalidCellException {
+  private double selectValue(Measurement measurement, Evidence column) throws InvalidCellException {
     boolean hasPoint = notation == DECIMAL_POINT;
     @Nullable Double own = hasPoint ? measurement.withPoint() : measurement.withComma();
     @Nullable Double other = hasPoint ? measurement.withComma() : measurement.withPoint();
@@ -117,12 +163,13 @@ final class NumberColumns {
       return other;
     }
     if (other == null) {
-      contradictionCount--;
+      confirmNotation(column);
     } else if (!isDeclared && !own.equals(other)) {
       if (Math.abs(own) > Math.abs(other)) {
         throw new InvalidCellException(AMBIGUITY_ERROR);
       }
       rowIsAmbiguous = true;
+      column.hasAmbiguousFraction = true;
     }
     return own;
   }

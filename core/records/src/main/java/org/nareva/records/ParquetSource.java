@@ -2,18 +2,21 @@ package org.nareva.records;
 
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.CompressionCodec;
-import dev.hardwood.metadata.LogicalType;
-import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
-import dev.hardwood.row.PqList;
+import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.SchemaNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a Parquet file. A list becomes its items, separated by spaces. */
@@ -27,10 +30,14 @@ final class ParquetSource implements RowSource {
 
   private final Path path;
   private final ParquetFileReader file;
-  private final List<SchemaNode> nodes;
+  private final List<ParquetField> fields;
+  private final BitSet selectedFields = new BitSet();
   private final List<String> names;
   private @Nullable RowReader rows;
   private long rowNumber;
+
+  /** By field: its index in {@code rows}, or -1. */
+  private final int[] readerIndices;
 
   ParquetSource(Path path) throws IOException {
     this.path = path;
@@ -52,8 +59,16 @@ final class ParquetSource implements RowSource {
           "the Parquet file is compressed with %s; export it with one of %s"
               .formatted(unsupportedCodec.get(), SUPPORTED_CODECS));
     }
-    nodes = file.getFileSchema().getRootNode().children();
+    List<SchemaNode> nodes = file.getFileSchema().getRootNode().children();
     names = nodes.stream().map(SchemaNode::name).toList();
+    readerIndices = new int[names.size()];
+    selectedFields.set(0, names.size());
+    try {
+      fields = ParquetField.listFields(nodes, file.getFileMetaData());
+    } catch (RuntimeException e) {
+      file.close();
+      throw createError(e);
+    }
   }
 
   @Override
@@ -62,10 +77,13 @@ final class ParquetSource implements RowSource {
   }
 
   @Override
-  public boolean isList(int fieldIndex) {
-    SchemaNode node = nodes.get(fieldIndex);
-    return node.repetitionType() == RepetitionType.REPEATED
-        || (node instanceof SchemaNode.GroupNode group && group.isList());
+  public FieldType getFieldType(int fieldIndex) {
+    return fields.get(fieldIndex).type();
+  }
+
+  @Override
+  public void selectFields(BitSet fieldIndices) {
+    selectedFields.and(fieldIndices);
   }
 
   @Override
@@ -77,17 +95,17 @@ final class ParquetSource implements RowSource {
   public @Nullable Row readRow() throws IOException {
     try {
       if (rows == null) {
-        rows = file.rowReader();
+        rows = openReader();
       }
       if (!rows.hasNext()) {
         return null;
       }
       rows.next();
-      List<String> fields = new ArrayList<>(names.size());
+      List<String> cells = new ArrayList<>(names.size());
       for (int index = 0; index < names.size(); index++) {
-        fields.add(TypedValues.formatValue(rows.isNull(index) ? null : readValue(rows, index)));
+        cells.add(readerIndices[index] < 0 ? "" : readCell(rows, index));
       }
-      return new Row(++rowNumber, fields);
+      return new Row(++rowNumber, cells);
     } catch (RuntimeException e) {
       throw createError(e);
     }
@@ -102,18 +120,40 @@ final class ParquetSource implements RowSource {
     }
   }
 
-  private Object readValue(RowReader row, int index) {
-    boolean isUnsigned =
-        nodes.get(index) instanceof SchemaNode.PrimitiveNode node
-            && node.logicalType() instanceof LogicalType.IntType type
-            && !type.isSigned();
+  /** The reader buffers pages of each field that it has, so it gets only the selected ones. */
+  private RowReader openReader() throws IOException {
+    IntPredicate isNeeded = index -> selectedFields.get(index) && getFieldType(index).isReadable();
+    List<String> projected =
+        IntStream.range(0, names.size()).filter(isNeeded).mapToObj(names::get).toList();
+    // A projection names its fields, and needs at least one.
+    boolean hasProjection =
+        !projected.isEmpty()
+            && projected.stream()
+                .allMatch(name -> !name.isEmpty() && Collections.frequency(names, name) == 1);
+    Arrays.setAll(
+        readerIndices,
+        index ->
+            !isNeeded.test(index)
+                ? -1
+                : hasProjection ? projected.indexOf(names.get(index)) : index);
+    return file.buildRowReader()
+        .projection(
+            hasProjection
+                ? ColumnProjection.columns(projected.toArray(String[]::new))
+                : ColumnProjection.all())
+        .build();
+  }
+
+  private String readCell(RowReader row, int fieldIndex) {
+    ParquetField field = fields.get(fieldIndex);
+    int index = readerIndices[fieldIndex];
+    if (row.isNull(index)) {
+      return "";
+    }
     try {
-      return switch (isUnsigned ? row.getRawValue(index) : row.getValue(index)) {
-        case Integer number when isUnsigned -> Integer.toUnsignedString(number);
-        case Long number when isUnsigned -> Long.toUnsignedString(number);
-        case PqList list -> list.values();
-        case Object value -> value;
-      };
+      boolean isRaw = field.isUnsigned() && field.type() != FieldType.LIST;
+      return TypedValues.formatValue(
+          field.convertValue(isRaw ? row.getRawValue(index) : row.getValue(index)));
     } catch (DateTimeException _) {
       // One patient's cell must not reject the file.
       return "(invalid time)";

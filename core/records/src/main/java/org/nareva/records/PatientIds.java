@@ -40,6 +40,11 @@ final class PatientIds {
       return cell;
     }
     String id = ID_ENCODING.normalizeCategory(cell);
+    if (RoundedNumbers.containsRoundedNumber(cell)) {
+      throw new InvalidCellException(
+          "the patient id is a floating-point number such as 1.23E+11, whose last digits may be"
+              + " rounded; export the column as text or as integers");
+    }
     if (INVALID_ID.matcher(id).matches()) {
       throw new InvalidCellException(
           "the patient id is missing, or a spreadsheet has rounded it as in 1.23E+11");
@@ -53,6 +58,9 @@ final class PatientIds {
   }
 
   void requirePattern(String cell) throws InvalidCellException {
+    if (cell.indexOf('\uFFFD') >= 0) {
+      throw new InvalidCellException(TypedColumn.NOT_UTF8_ERROR);
+    }
     if (isDeclared && cell.length() > MAX_MATCHED_LENGTH) {
       throw new InvalidCellException(
           "id_pattern applies to ids of at most " + MAX_MATCHED_LENGTH + " characters");

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -73,6 +74,8 @@ final class RecordTable implements Closeable {
     names = source.getNames().stream().map(CellText::normalizeColumnName).toList();
     int encoding = schema == null ? RecordSchema.LATEST_ENCODING : schema.encoding();
     numbers = new NumberColumns(source, declaration, encoding);
+    var context =
+        new TypedColumn.Context(source, numbers, mode, declaration.equals(Declaration.SNAPSHOT));
     ids = new PatientIds(declaration);
     labels = schema == null ? null : new LabelParser(schema);
     String id =
@@ -102,19 +105,13 @@ final class RecordTable implements Closeable {
         if (names.indexOf(name) != names.lastIndexOf(name)) {
           throw new InvalidCellException("the header has it twice");
         }
-        if (source.isList(names.indexOf(name)) && !column.type().allowsLists()) {
-          throw new InvalidCellException(
-              "it holds lists, but a column of type %s needs one value in each cell"
-                  .formatted(column.type()));
-        }
         columns.add(
             new TypedColumn(
                 column,
                 names.indexOf(name),
                 declaration.getRules(name),
                 CellEncoding.create(encoding, system),
-                numbers,
-                /* allowsDecimalComma= */ source.getSeparator() != ','));
+                context));
       } catch (InvalidCellException e) {
         throw new InvalidRecordsException(
             inputName, "column \"%s\": %s".formatted(column.name(), e.getMessage()));
@@ -186,6 +183,20 @@ final class RecordTable implements Closeable {
     return columns.get(column).fieldIndex;
   }
 
+  /** Lets the source leave the fields empty that no column selects. Precedes the first row. */
+  void skipUnusedFields() {
+    var fieldIndices = new BitSet();
+    columns.forEach(column -> fieldIndices.set(column.fieldIndex));
+    if (idField >= 0) {
+      fieldIndices.set(idField);
+    }
+    source.selectFields(fieldIndices);
+  }
+
+  FieldType getFieldType(int fieldIndex) {
+    return source.getFieldType(fieldIndex);
+  }
+
   String describeDialect() {
     return source.describeDialect() + (source.isTyped() ? "" : ", " + numbers.describeNotation());
   }
@@ -215,6 +226,7 @@ final class RecordTable implements Closeable {
     if (ambiguousLine > 0 && numbers.doesTableContradictNotation()) {
       summary.addError("line " + ambiguousLine + ": " + NumberColumns.AMBIGUITY_ERROR);
     }
+    TypedColumn.reportProblems(columns, mode, summary);
   }
 
   @Override
@@ -241,7 +253,7 @@ final class RecordTable implements Closeable {
       }
       for (int index = 0; index < cells.length; index++) {
         name = columns.get(index).name;
-        cells[index] = readCell(row, columns.get(index));
+        cells[index] = columns.get(index).readCell(row);
         if (numbers.isRowAmbiguous() && numbers.doesRowContradictNotation()) {
           throw new InvalidCellException(NumberColumns.AMBIGUITY_ERROR);
         }
@@ -253,22 +265,6 @@ final class RecordTable implements Closeable {
       return;
     }
     visitor.visitRow(row.line(), cells, row.fields());
-  }
-
-  private static String readCell(Row row, TypedColumn column) throws InvalidCellException {
-    try {
-      if (row.strayQuoteIndices().contains(column.fieldIndex)) {
-        throw new InvalidCellException(
-            "the cell starts with a quote that does not enclose it; if quotes are text, declare"
-                + " quoting = false");
-      }
-      return column.normalizeCell(row.fields().get(column.fieldIndex));
-    } catch (InvalidCellException e) {
-      if (column.isLenient) {
-        return "";
-      }
-      throw e;
-    }
   }
 
   private static boolean isMissing(String cell) {

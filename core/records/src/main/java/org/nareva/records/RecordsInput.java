@@ -20,7 +20,9 @@ public sealed interface RecordsInput {
   /** A JDBC query. Its {@code url} appears in messages, so it must not hold a password. */
   record Query(String url, String sql, @Nullable String user, @Nullable String password)
       implements RecordsInput {
-    private static final Pattern SECRET = Pattern.compile("(?i)(?:password|pwd)=|[^:/?&]@[^&]*/");
+    private static final Pattern SECRET =
+        Pattern.compile(
+            "(?i)(?:password|pwd)\\s*=|^(?!jdbc:sqlite:).*[^:/?&]@[^&]*/|^jdbc:oracle:\\w+:[^@]*/[^@]+@|://[^/@?;]*:[^/@?;]*@");
 
     public Query {
       if (SECRET.matcher(url).find()) {

@@ -2,6 +2,7 @@ package org.nareva.records;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -54,15 +55,17 @@ interface RowSource extends Closeable {
     return ',';
   }
 
-  /** Returns whether the source has numeric types, so that no declared notation applies. */
+  /** Returns whether the source has a schema, instead of lines of text. */
   default boolean isTyped() {
     return true;
   }
 
-  /** Returns whether the source declares that field as a list, whatever its rows hold. */
-  default boolean isList(int fieldIndex) {
-    return false;
+  default FieldType getFieldType(int fieldIndex) {
+    return FieldType.TEXT;
   }
+
+  /** Allows the source to give empty cells for all other fields. Precedes the first row. */
+  default void selectFields(BitSet fieldIndices) {}
 
   /** Returns the elements of {@code columns} that are not among {@code names}. */
   static List<String> listMissingColumns(List<String> names, List<String> columns) {

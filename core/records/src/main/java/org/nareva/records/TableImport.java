@@ -30,11 +30,12 @@ public final class TableImport {
     record BuiltIn(RecordSchema schema, boolean isByPatient) implements Target {}
 
     /**
-     * All. Only the id and the declared columns are checked.
+     * All. Only the id, {@code numberColumns} and the declared columns are checked.
      *
      * @param evaluation unless null, {@link Snapshot#selectTrainerView} omits its held-out patients
      */
-    record OwnTrainer(String patientId, @Nullable EvaluationSettings evaluation)
+    record OwnTrainer(
+        String patientId, List<String> numberColumns, @Nullable EvaluationSettings evaluation)
         implements Target {}
 
     /**
@@ -142,9 +143,12 @@ public final class TableImport {
         switch (target) {
           case Target.BuiltIn(RecordSchema schema, boolean isByPatient) ->
               copyModelColumns(schema, isByPatient);
-          case Target.OwnTrainer(String patientId, EvaluationSettings evaluation) -> {
+          case Target.OwnTrainer(
+                  String patientId,
+                  List<String> numberColumns,
+                  EvaluationSettings evaluation) -> {
             trainingFilter = id -> evaluation != null && !evaluation.isHeldOut(id);
-            yield copyAllColumns(patientId, List.of());
+            yield copyAllColumns(patientId, numberColumns);
           }
           case Target.Evaluation(RecordSchema schema, String ownPatientId) -> {
             patientFilter = Objects.requireNonNull(schema.evaluation())::isHeldOut;
@@ -197,6 +201,7 @@ public final class TableImport {
     }
     columns.forEach(column -> profiles.add(new ColumnProfile(column)));
     try (var table = RecordTable.open(input, declaration, schema, columns, mode)) {
+      table.skipUnusedFields();
       writeHeader(columns);
       var encoder =
           new RowEncoder(schema, /* hasLabel= */ true, FeatureMap.createRaw(1, schema), summary);
@@ -241,12 +246,28 @@ public final class TableImport {
         int field = table.getFieldIndex(index);
         columns.set(field, new Column(columns.get(field).name(), checked.get(index).type()));
       }
-      // The input may be another snapshot, whose first column is written again.
-      boolean omitsFirst =
-          columns.getFirst().name().equals(Snapshot.PATIENT_COLUMN) && table.getFieldIndex(0) > 0;
-      if (omitsFirst) {
-        columns.removeFirst();
+      // In descending order, so that removing one leaves the others' indices.
+      List<Integer> omittedFields = new ArrayList<>();
+      for (int field = columns.size() - 1; field >= 0; field--) {
+        Column column = columns.get(field);
+        FieldType type = table.getFieldType(field);
+        boolean isUnreadable = column.type() == ColumnType.TEXT && !type.isReadable();
+        if (isUnreadable) {
+          summary.addWarning(1, column.name(), "the snapshot omits it, because " + type.error);
+        }
+        // The input may be another snapshot, whose first column is written again.
+        if (isUnreadable
+            || (field == 0
+                && column.name().equals(Snapshot.PATIENT_COLUMN)
+                && table.getFieldIndex(0) > 0)) {
+          omittedFields.add(field);
+          columns.remove(field);
+        }
       }
+      int idIndex =
+          table.getFieldIndex(0)
+              - (int)
+                  omittedFields.stream().filter(field -> field < table.getFieldIndex(0)).count();
       columns.forEach(column -> profiles.add(new ColumnProfile(column)));
       writeHeader(columns);
       var record = new EncodedRecord(1);
@@ -257,10 +278,10 @@ public final class TableImport {
             for (int index = 0; index < cells.length; index++) {
               values.set(table.getFieldIndex(index), cells[index]);
             }
-            if (omitsFirst) {
-              values.removeFirst();
+            for (int field : omittedFields) {
+              values.remove(field);
             }
-            if (writeRow(line, values, columns, table.getFieldIndex(0) - (omitsFirst ? 1 : 0))) {
+            if (writeRow(line, values, columns, idIndex)) {
               summary.addRecord(record);
               for (int index = 0; index < values.size(); index++) {
                 profiles.get(index).addCell(values.get(index));
@@ -285,6 +306,7 @@ public final class TableImport {
       columns.add(new Column(patientId, ColumnType.PATIENT_ID));
     }
     try (var table = RecordTable.open(input, declaration, null, columns, mode)) {
+      table.skipUnusedFields();
       writeHeader(columns);
       var record = new EncodedRecord(1);
       table.visitRows(

@@ -40,6 +40,11 @@ public final class TextTable implements Closeable {
     for (String candidate : names) {
       int index = normalizedNames.indexOf(CellText.normalizeColumnName(candidate));
       if (index >= 0) {
+        FieldType type = source.getFieldType(index);
+        if (!type.isReadable()) {
+          throw new InvalidRecordsException(
+              name, "column \"%s\": %s".formatted(candidate, type.error));
+        }
         return index;
       }
     }

@@ -1,5 +1,6 @@
 package org.nareva.records;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,8 +25,11 @@ public final class Vocabulary {
               .thenComparing(Feature::name));
   private final Map<String, SortedMap<String, Feature>> spellingsByColumn = new HashMap<>();
 
-  /** By column: for its cells whose only item is NA, whether each is a missing value. */
-  private final Map<String, Set<Boolean>> singleNaResultsByColumn = new HashMap<>();
+  /** By column and item: for the cells that have only that item, whether each is missing. */
+  private final Map<String, Map<String, Set<Boolean>>> singleItemResults = new HashMap<>();
+
+  /** By column: the items of the missing cells that have several, such as "not coded". */
+  private final Map<String, Set<String>> missingPhraseItems = new HashMap<>();
 
   private final RecordSchema schema;
   private final FeatureMap featureMap;
@@ -45,11 +49,15 @@ public final class Vocabulary {
           features.add(feature);
         }
         if (feature.kind() == Feature.Kind.CATEGORY) {
-          getSpellings(feature.column()).put(cell, feature);
+          getSpellings(feature.column()).put(row.rawCells().apply(column), feature);
         }
       }
       if (schema.codeLists().contains(columns.get(column))) {
-        addCodes(columns.get(column), cell, row.featuresByColumn().get(column));
+        addCodes(
+            columns.get(column),
+            row.rawCells().apply(column),
+            cell.isEmpty(),
+            row.featuresByColumn().get(column));
       }
     }
   }
@@ -64,29 +72,41 @@ public final class Vocabulary {
     return spellingsByColumn.computeIfAbsent(column, _ -> new TreeMap<>());
   }
 
+  public boolean hasComparator(String column) {
+    return features.stream()
+        .anyMatch(each -> each.kind() == Feature.Kind.COMPARATOR && each.column().equals(column));
+  }
+
   /**
-   * Returns the spellings of codes that are a missing value as the only item of a list: NA under
-   * encodings 2 and 3, unless the rows have it only with a separator or in brackets.
+   * Returns the spellings of codes that are a missing value as the only item of a list: a declared
+   * one, and NA under encodings 2 and 3 unless the rows have it only with a separator or in
+   * brackets.
    *
    * @throws IllegalArgumentException if a cell's items do not determine its features
    */
   public List<String> listSingleMissingValues(String column) {
-    Set<Boolean> results = singleNaResultsByColumn.getOrDefault(column, Set.of());
-    if (results.size() > 1) {
-      throw new IllegalArgumentException(
-          "column \"%s\" has both NA, a missing value, and a list such as \"NA;\" or [NA], a code under records.encoding %d; they would be the same input, so replace the cells of only NA by empty ones"
-              .formatted(column, schema.encoding()));
-    }
-    if (results.contains(false) || !schema.codeLists().contains(column)) {
+    if (!schema.codeLists().contains(column)) {
       return List.of();
     }
-    return getSpellings(column).keySet().stream()
-        .filter(spelling -> isCodeOnlyInAList(column, spelling))
-        .toList();
+    List<String> missingValues = new ArrayList<>();
+    for (String spelling : getSpellings(column).keySet()) {
+      Set<Boolean> results =
+          singleItemResults.getOrDefault(column, Map.of()).getOrDefault(spelling, Set.of());
+      if (results.size() > 1
+          || missingPhraseItems.getOrDefault(column, Set.of()).contains(spelling)) {
+        throw new IllegalArgumentException(
+            "column \"%1$s\" has both %2$s in a missing value, and a list such as \"%2$s;\" or [%2$s] in which it is a code; they would be the same input, so replace the missing values by empty cells"
+                .formatted(column, spelling));
+      }
+      if (results.isEmpty() ? isCodeOnlyInAList(column, spelling) : results.contains(true)) {
+        missingValues.add(spelling);
+      }
+    }
+    return missingValues;
   }
 
   /** Adds the spellings of {@code cellFeatures}, and none that scoring the cell would ignore. */
-  private void addCodes(String column, String cell, List<Feature> cellFeatures) {
+  private void addCodes(String column, String cell, boolean isMissing, List<Feature> cellFeatures) {
     Pattern separators =
         schema.encoding() == RecordSchema.FIRST_ENCODING
             ? CellEncodingV1.CODE_SEPARATORS
@@ -97,7 +117,7 @@ public final class Vocabulary {
             .splitAsStream(OTHER_SPACE.matcher(cell).replaceAll(" "))
             .filter(item -> !item.isEmpty())
             .toList();
-    for (String spelling : items) {
+    for (String spelling : isMissing ? List.<String>of() : items) {
       // Before encoding 4, NA is a code in a list and a missing value alone.
       for (String code : splitCodes(column, spelling + ";")) {
         Feature feature = featureMap.createFeature(column, Feature.Kind.CODE, code);
@@ -109,10 +129,13 @@ public final class Vocabulary {
     if (cellFeatures.size() == 1) {
       getSpellings(column).putIfAbsent(cell, cellFeatures.getFirst());
     }
-    if (items.size() == 1 && isCodeOnlyInAList(column, items.getFirst())) {
-      singleNaResultsByColumn
-          .computeIfAbsent(column, _ -> new HashSet<>())
+    if (items.size() == 1) {
+      singleItemResults
+          .computeIfAbsent(column, _ -> new HashMap<>())
+          .computeIfAbsent(items.getFirst(), _ -> new HashSet<>())
           .add(cellFeatures.isEmpty());
+    } else if (isMissing) {
+      missingPhraseItems.computeIfAbsent(column, _ -> new HashSet<>()).addAll(items);
     }
   }
 

@@ -26,7 +26,7 @@ class HeldOutTableTest {
             .mapToObj(id -> "00%d,%d,F\n".formatted(id, id % 2))
             .collect(Collectors.joining("", "id,died,sex\n", ""));
 
-    Snapshot complete = importText(text, new Target.OwnTrainer("id", settings));
+    Snapshot complete = importText(text, new Target.OwnTrainer("id", List.of(), settings));
     List<String> trained = readIds(complete.selectTrainerView());
     // A site that imports from a database evaluates on its first task's snapshot.
     RecordSchema schema = createSchema(settings);

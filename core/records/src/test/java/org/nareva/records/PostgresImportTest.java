@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nareva.records.recipes.OmopRecipe;
 import org.nareva.records.recipes.RecipesTest;
 import org.postgresql.PGConnection;
@@ -58,6 +60,10 @@ class PostgresImportTest {
     runProgram("initdb", "-U", "site", "-A", "scram-sha-256", "--pwfile=password", "--no-sync");
     runProgram("pg_ctl", "-l", "log", "-o", "-h 127.0.0.1 -k '' -p " + port, "start");
     url = "jdbc:postgresql://127.0.0.1:%d/postgres".formatted(port);
+    try (var connection = DriverManager.getConnection(url, "site", PASSWORD);
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TYPE coding AS (code text)");
+    }
   }
 
   @AfterAll
@@ -90,6 +96,36 @@ class PostgresImportTest {
     String sql = "SELECT 1 mrn, 'a' ward, ARRAY[1, 234] stay, '' dx, 1 AS label";
     assertThatThrownBy(() -> importQuery(sql, PASSWORD))
         .hasMessageContaining("column \"stay\": it holds lists");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          276000000000000001::float8 ~ 'a'      ~ 1                ~ ''  ~ may be rounded
+          16777217::real             ~ 'a'      ~ 1                ~ ''  ~ may be rounded
+          1                          ~ 'a'      ~ interval '3 day' ~ ''  ~ columns.stay.duration_unit
+          1                          ~ 'a'      ~ 1234.5::money    ~ ''  ~ column "stay": its type
+          1                          ~ ROW('a') ~ 1                ~ ''  ~ column "ward": it holds structs
+          1   ~ '{"code": "a"}'::jsonb ~ 1 ~ ''                            ~ column "ward": it holds structs
+          1   ~ 'a'                    ~ 1 ~ ARRAY[ROW('I10')]             ~ column "dx": it holds structs
+          1   ~ 'a'                    ~ 1 ~ ARRAY[ROW('I10')::coding]     ~ column "dx": it holds structs
+          """)
+  void namesTheCauseOfAnUnreadableValue(
+      String id, String ward, String stay, String codes, String expected) {
+    String sql =
+        "SELECT %s mrn, %s ward, %s stay, %s dx, 1 AS label".formatted(id, ward, stay, codes);
+    assertThatThrownBy(() -> importQuery(sql, PASSWORD)).hasMessageContaining(expected);
+  }
+
+  @Test
+  void flattensAnArrayBesideAnUnusedAmountOfMoney() throws IOException {
+    String sql =
+        "SELECT 1 mrn, 'a' ward, 2 stay, ARRAY[['I50', 'E11'], ['N18', 'J44']] dx, 1 AS label, 1234.5::money";
+    assertThat(TableImportTest.readRows(importQuery(sql, PASSWORD)))
+        .containsExactly("1,a,2,I50 E11 N18 J44,1,1");
   }
 
   @Test

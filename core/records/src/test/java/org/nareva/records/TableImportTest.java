@@ -206,7 +206,7 @@ class TableImportTest {
         TableImport.importTable(
                 new RecordsInput.File(file),
                 Declaration.NONE,
-                new Target.OwnTrainer("mrn", null),
+                new Target.OwnTrainer("mrn", List.of(), null),
                 ReadMode.UNATTENDED,
                 Files.createDirectory(directory.resolve("snapshot")),
                 _ -> {})

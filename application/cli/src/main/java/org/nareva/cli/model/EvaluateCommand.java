@@ -14,7 +14,6 @@ import org.nareva.cli.common.Output;
 import org.nareva.model.evaluation.CalibrationLine;
 import org.nareva.model.evaluation.Evaluation;
 import org.nareva.records.CodeSystem;
-import org.nareva.records.CsvRecords;
 import org.nareva.records.CsvSummary;
 import org.nareva.records.RecordSchema;
 import picocli.CommandLine.Command;
@@ -71,8 +70,7 @@ final class EvaluateCommand extends ScoringCommand {
         columns.stream().map(name -> schema.findCodeSystem(name).orElse(CodeSystem.TEXT)).toList();
     Table<String, String, Evaluation> subgroups = TreeBasedTable.create();
     CsvSummary summary =
-        new CsvRecords(csvFile, schema, featureMap)
-            .withDeclaration(declaration)
+        openRecords(schema)
             .readRows(
                 columns,
                 row -> {

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Locale;
 import org.nareva.cli.common.CsvOutput;
 import org.nareva.model.ModelFile;
-import org.nareva.records.CsvRecords;
 import org.nareva.records.CsvSummary;
 import org.nareva.records.Feature;
 import org.nareva.records.RecordSchema;
@@ -41,16 +40,23 @@ final class ExportCommand extends ScoringCommand {
     requireModelOutput(output);
     var vocabulary = new Vocabulary(schema, featureMap);
     CsvSummary summary =
-        CsvRecords.createUnlabelled(csvFile, schema, featureMap)
-            .readRows(List.of(), vocabulary::addRow, (_, _) -> {});
+        openUnlabelledRecords(schema).readRows(List.of(), vocabulary::addRow, (_, _) -> {});
     OutputFiles.write(
         output,
         name.endsWith(".csv")
             ? stream -> writeTable(stream, vocabulary, weights, schema)
-            : OnnxExport.createModel(weights, featureMap, schema, vocabulary)::writeTo);
+            : OnnxExport.createModel(weights, featureMap, schema, declaration, vocabulary)
+                ::writeTo);
     out.printf(
-        "Saved %s with %d features. It lists every category and code of %s.%n",
+        "Saved %s with %d features. It lists every category and code in the valid rows of %s.%n",
         output, vocabulary.getFeatures().size(), csvArgument);
+    for (String column : name.endsWith(".onnx") ? schema.numeric() : List.<String>of()) {
+      if (vocabulary.hasComparator(column)) {
+        out.printf(
+            "Column %s has cells such as <0.01. Pass the limit, and \"<\", \">\" or \"\" as the input %s.%n",
+            column, OnnxExport.getComparatorInputName(schema, column));
+      }
+    }
     return summary;
   }
 

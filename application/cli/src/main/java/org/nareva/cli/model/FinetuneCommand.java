@@ -10,7 +10,6 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.fitting.FineTuning;
 import org.nareva.records.CodeSystem;
-import org.nareva.records.CsvRecords;
 import org.nareva.records.CsvSummary;
 import org.nareva.records.EncodedRecords;
 import org.nareva.records.RecordSchema;
@@ -50,8 +49,7 @@ final class FinetuneCommand extends ScoringCommand {
     CsvSummary summary;
     try (var records =
         EncodedRecords.encodeFile(
-            new CsvRecords(csvFile, schema, featureMap).withDeclaration(declaration),
-            output.toAbsolutePath().resolveSibling(""))) {
+            openRecords(schema), output.toAbsolutePath().resolveSibling(""))) {
       summary = records.getSummary();
       float[] priorMean =
           hasEnoughOutcomes(summary) ? FineTuning.fitIntercept(weights, records) : weights;
@@ -88,7 +86,7 @@ final class FinetuneCommand extends ScoringCommand {
           .getErr()
           .println("Without --patient-id, each row counts as another patient.");
     }
-    var source = new CsvRecords(csvFile, schema, featureMap).withDeclaration(declaration);
+    var source = openRecords(schema);
     // Reading the id column skips the rows with an unreadable id, which are records too.
     LongStream.Builder lineBuilder = LongStream.builder();
     IntStream.Builder idHashBuilder = IntStream.builder();

@@ -17,6 +17,7 @@ import org.nareva.model.ModelFile;
 import org.nareva.protocol.v1.Onnx;
 import org.nareva.protocol.v1.Onnx.Attribute;
 import org.nareva.protocol.v1.Onnx.ElementType;
+import org.nareva.records.Declaration;
 import org.nareva.records.Feature;
 import org.nareva.records.FeatureMap;
 import org.nareva.records.RecordSchema;
@@ -61,18 +62,24 @@ final class OnnxExport {
   }
 
   static Onnx.Model createModel(
-      float[] weights, FeatureMap featureMap, RecordSchema schema, Vocabulary vocabulary) {
+      float[] weights,
+      FeatureMap featureMap,
+      RecordSchema schema,
+      Declaration declaration,
+      Vocabulary vocabulary) {
     return Onnx.Model.newBuilder()
         .setIrVersion(IR_VERSION)
         .setProducerName("nareva")
         .addOperatorSets(Onnx.OperatorSet.newBuilder().setVersion(OPERATOR_SET_VERSION))
         .addOperatorSets(
             Onnx.OperatorSet.newBuilder().setDomain(ML_DOMAIN).setVersion(ML_OPERATOR_SET_VERSION))
-        .setGraph(new OnnxExport(weights, featureMap, schema).buildGraph(schema, vocabulary))
+        .setGraph(
+            new OnnxExport(weights, featureMap, schema).buildGraph(schema, declaration, vocabulary))
         .build();
   }
 
-  private Onnx.Graph buildGraph(RecordSchema schema, Vocabulary vocabulary) {
+  private Onnx.Graph buildGraph(
+      RecordSchema schema, Declaration declaration, Vocabulary vocabulary) {
     String logit = addConstant(ModelFile.getIntercept(weights));
     for (String column : Iterables.concat(schema.categorical(), schema.codeLists())) {
       graph.addInputs(createPort(column, ElementType.STRING, schema.codeLists().contains(column)));
@@ -87,16 +94,62 @@ final class OnnxExport {
     }
     for (String column : schema.numeric()) {
       graph.addInputs(createPort(column, ElementType.DOUBLE, /* isList= */ false));
+      String number = column;
+      String comparator = null;
+      if (vocabulary.hasComparator(column)) {
+        comparator = getComparatorInputName(schema, column);
+        graph.addInputs(createPort(comparator, ElementType.STRING, /* isList= */ false));
+        logit = addNode("Add", logit, addComparatorTerm(column, comparator));
+      }
+      for (double missingNumber : declaration.getRules(column).listMissingNumbers()) {
+        String isMissing = addNode("Equal", column, addConstant(missingNumber));
+        if (comparator != null) {
+          isMissing =
+              addNode(
+                  "And",
+                  isMissing,
+                  addNode("Equal", addComparatorIndex(comparator), addIntegers(0)));
+        }
+        number = addNode("Where", isMissing, addConstant(Double.NaN), number);
+      }
       String term =
           featureMap.hasKnots()
-              ? addKnotTerm(column)
-              : addNumberTerm(column, listSquaredBounds(column, vocabulary));
+              ? addKnotTerm(column, number)
+              : addNumberTerm(column, number, listSquaredBounds(column, vocabulary));
       logit = addNode("Add", logit, term);
     }
     return graph
         .addNodes(createNode("Sigmoid", addCast(logit, ElementType.FLOAT)).addOutputs(outputName))
         .addOutputs(createPort(outputName, ElementType.FLOAT, /* isList= */ false))
         .build();
+  }
+
+  /** The input is required, so that a caller that omits the inequality gets no wrong score. */
+  static String getComparatorInputName(RecordSchema schema, String column) {
+    return Stream.iterate(column + "_comparator", name -> name + "_")
+        .filter(name -> !schema.listFeatureColumns().contains(name))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private String addComparatorTerm(String column, String input) {
+    return addNode(
+        "Gather",
+        addConstant(
+            0,
+            getWeight(column, Feature.Kind.COMPARATOR, "<"),
+            getWeight(column, Feature.Kind.COMPARATOR, ">")),
+        addComparatorIndex(input));
+  }
+
+  /** Gives 1 for an upper limit, 2 for a lower one, and otherwise 0. */
+  private String addComparatorIndex(String input) {
+    return addCast(
+        addLookup(
+            input,
+            List.of("<", "<=", "≤", ">", ">=", "≥", "+"),
+            List.of(1f, 1f, 1f, 2f, 2f, 2f, 2f)),
+        ElementType.INT64);
   }
 
   /** Numbers the codes from 1, since a LabelEncoder maps any other text to 0. */
@@ -177,7 +230,7 @@ final class OnnxExport {
   /**
    * Adds to the first knot's weight each segment's rise, times the share of it below the number.
    */
-  private String addKnotTerm(String column) {
+  private String addKnotTerm(String column, String number) {
     int rank = featureMap.getRank(column);
     float[] knots = featureMap.getKnots(rank);
     // A last segment without a rise serves a column that has one knot.
@@ -192,7 +245,7 @@ final class OnnxExport {
           (double) weights[featureMap.getKnotIndex(rank, next)]
               - weights[featureMap.getKnotIndex(rank, knot)];
     }
-    String rounded = addCast(column, ElementType.FLOAT);
+    String rounded = addCast(number, ElementType.FLOAT);
     String shares =
         addNode(
             "Div",
@@ -209,26 +262,26 @@ final class OnnxExport {
             addRowSum(addNode("Mul", clamped, addConstant(rises)))));
   }
 
-  private String addNumberTerm(String column, double[] bounds) {
+  private String addNumberTerm(String column, String number, double[] bounds) {
     String logarithm =
         addNode(
             "Mul",
-            addNode("Sign", column),
-            addNode("Log", addNode("Add", addNode("Abs", column), addConstant(1))));
+            addNode("Sign", number),
+            addNode("Log", addNode("Add", addNode("Abs", number), addConstant(1))));
     String binIndex =
         addRowSum(
             addCast(
-                addNode("GreaterOrEqual", addNode("Mul", column, column), addConstant(bounds)),
+                addNode("GreaterOrEqual", addNode("Mul", number, number), addConstant(bounds)),
                 ElementType.INT64));
     String binWeight =
         addNode(
             "Where",
-            addNode("Less", column, addConstant(0)),
+            addNode("Less", number, addConstant(0)),
             addNode("Gather", addBinWeights(column, bounds, -1), binIndex),
             addNode("Gather", addBinWeights(column, bounds, 1), binIndex));
     return addNode(
         "Where",
-        addNode("IsNaN", addCast(column, ElementType.FLOAT)),
+        addNode("IsNaN", addCast(number, ElementType.FLOAT)),
         addConstant(getWeight(column, Feature.Kind.MISSING_NUMBER, "")),
         addNode(
             "Add",

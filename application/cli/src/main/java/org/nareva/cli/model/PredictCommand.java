@@ -40,8 +40,7 @@ final class PredictCommand extends ScoringCommand {
       throw new IllegalArgumentException(
           "--explain must be 0 to %d, not %d".formatted(MAX_FEATURE_COUNT, featureCount));
     }
-    CsvRecords records =
-        CsvRecords.createUnlabelled(csvFile, schema, featureMap).withDeclaration(declaration);
+    CsvRecords records = openUnlabelledRecords(schema);
     // The last row can reject the file, and so show that earlier scores would be wrong.
     records.readRows(idColumns, _ -> {}, (_, _) -> {});
     var output = new CsvOutput(out);

@@ -7,7 +7,6 @@ import java.util.Locale;
 import org.nareva.model.evaluation.CalibrationLine;
 import org.nareva.model.evaluation.Evaluation;
 import org.nareva.model.fitting.FineTuning;
-import org.nareva.records.CsvRecords;
 import org.nareva.records.CsvSummary;
 import org.nareva.records.InvalidRecordsException;
 import org.nareva.records.RecordSchema;
@@ -35,10 +34,7 @@ final class RecalibrateCommand extends ScoringCommand {
       throws IOException {
     requireModelOutput(output);
     var evaluation = new Evaluation(weights);
-    CsvSummary summary =
-        new CsvRecords(csvFile, schema, featureMap)
-            .withDeclaration(declaration)
-            .readRecords(evaluation::addRecord, _ -> {});
+    CsvSummary summary = openRecords(schema).readRecords(evaluation::addRecord, _ -> {});
     CalibrationLine line = fitLine(evaluation, interceptOnly, csvFile);
     saveLocalModel(line.transformWeights(weights), output, /* hasFittedIntercept= */ true);
     out.printf(

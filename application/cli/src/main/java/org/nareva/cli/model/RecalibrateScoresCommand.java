@@ -13,6 +13,7 @@ import org.nareva.model.evaluation.CalibrationLine;
 import org.nareva.model.evaluation.Evaluation;
 import org.nareva.records.CsvRecords;
 import org.nareva.records.CsvSummary;
+import org.nareva.records.Declaration;
 import org.nareva.records.EncodedRecord;
 import org.nareva.records.FeatureMap;
 import org.nareva.records.RecordSchema;
@@ -68,6 +69,9 @@ final class RecalibrateScoresCommand implements Callable<Integer> {
   @Option(names = "--intercept-only", description = "Keep the slope; correct only the mean risk.")
   boolean interceptOnly;
 
+  @Option(names = "--declaration", paramLabel = "FILE", description = "The file's records.toml.")
+  @Nullable Path declarationFile;
+
   @Override
   public Integer call() throws IOException {
     if (probabilityColumn != null && logitColumn != null) {
@@ -88,6 +92,8 @@ final class RecalibrateScoresCommand implements Callable<Integer> {
     var evaluation = new Evaluation(new float[0]);
     CsvSummary summary =
         new CsvRecords(file, schema, FeatureMap.createRaw(1, schema))
+            .withDeclaration(
+                declarationFile == null ? Declaration.NONE : Declaration.read(declarationFile))
             .readRecords(
                 record -> evaluation.addLogit(record.isPositive(), readLogit(record, column)),
                 _ -> {});

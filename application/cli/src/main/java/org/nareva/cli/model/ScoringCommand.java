@@ -20,6 +20,7 @@ import org.nareva.model.ModelDescription;
 import org.nareva.model.ModelFile;
 import org.nareva.model.evaluation.ScoreExplainer;
 import org.nareva.model.hospital.RiskCalibration;
+import org.nareva.records.CsvRecords;
 import org.nareva.records.CsvSummary;
 import org.nareva.records.Declaration;
 import org.nareva.records.FeatureMap;
@@ -64,6 +65,15 @@ abstract class ScoringCommand extends VersionCommand {
 
   abstract CsvSummary scoreRecords(float[] weights, RecordSchema schema, PrintWriter out)
       throws IOException;
+
+  /** Every command reads the file through this or {@link #openUnlabelledRecords}. */
+  CsvRecords openRecords(RecordSchema schema) {
+    return new CsvRecords(csvFile, schema, featureMap).withDeclaration(declaration);
+  }
+
+  CsvRecords openUnlabelledRecords(RecordSchema schema) {
+    return CsvRecords.createUnlabelled(csvFile, schema, featureMap).withDeclaration(declaration);
+  }
 
   boolean printsProbabilities() {
     return false;

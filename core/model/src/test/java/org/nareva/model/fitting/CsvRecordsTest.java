@@ -195,7 +195,12 @@ public class CsvRecordsTest {
   void noRowChangesTheNumbersOfAnother(String separator) throws IOException {
     List<String> cells = List.of("1.015", "\"1,015\"", "0.95", "\"0,95\"", "7");
     // The valid rows keep the share of invalid ones within the limit.
-    String prefix = ("a,b,readmitted\n" + "1,1,0\n".repeat(200)).replace(",", separator);
+    // Without a fraction that shows the notation, a single ambiguous one rejects the file.
+    String fraction = separator.equals(";") ? "0,5" : "0.5";
+    String prefix =
+        ("a,b,readmitted\nF,F,0\n" + "1,1,0\n".repeat(199))
+            .replace(",", separator)
+            .replace("F", fraction);
     List<String> expected = new ArrayList<>(describeRecords(writeNumbers(3, prefix, "a", "b")));
     StringBuilder text = new StringBuilder(prefix);
     for (String first : cells) {

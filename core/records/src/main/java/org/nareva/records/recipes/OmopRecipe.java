@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.nareva.records.InvalidRecordsException;
 import org.nareva.records.RecordsInput;
+import org.nareva.records.RoundedNumbers;
 import org.nareva.records.TextTable;
 import org.nareva.records.recipes.FactStore.CodeKind;
 import org.nareva.records.recipes.Visit.Discharge;
@@ -183,9 +184,11 @@ public final class OmopRecipe extends Recipe {
     return digits;
   }
 
-  /** A data frame writes an integer column with a missing value as 9201.0. */
+  /** A data frame writes an integer column with a missing value as 9201.0, and may round it. */
   private static String removeDecimalZero(String cell) {
-    return DECIMAL_ZERO.matcher(cell).replaceFirst("");
+    return RoundedNumbers.containsRoundedNumber(cell)
+        ? cell
+        : DECIMAL_ZERO.matcher(cell).replaceFirst("");
   }
 
   private static RecordsInput findFile(Path directory, String table) throws IOException {

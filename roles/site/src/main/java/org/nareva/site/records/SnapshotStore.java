@@ -328,6 +328,9 @@ public class SnapshotStore {
       return Optional.of(new Target.BuiltIn(Objects.requireNonNull(schema), isByPatient));
     }
     return ownPatientId.map(
-        id -> new Target.OwnTrainer(id, schema == null ? null : schema.evaluation()));
+        id ->
+            schema == null
+                ? new Target.OwnTrainer(id, List.of(), null)
+                : new Target.OwnTrainer(id, schema.numeric(), schema.evaluation()));
   }
 }
