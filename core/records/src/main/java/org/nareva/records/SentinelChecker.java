@@ -49,10 +49,10 @@ final class SentinelChecker {
 
     /** Returns whether a gap precedes the extreme, or it is far more frequent than the next. */
     boolean isExtremeIsolated() {
-      double step = counts[2] == 0 ? 1 : values[1] - values[2];
+      double step = values[1] - values[2];
       // A count that is capped at 9 has such a peak, too.
       boolean isPeak = values[0] > 9 && counts[0] > MAX_COUNT_RATIO * (counts[1] + 2);
-      return counts[1] > 0 && (isPeak || values[0] - values[1] > 2 * step);
+      return counts[2] > 0 && (isPeak || values[0] - values[1] > 2 * step);
     }
   }
 
