@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>org.nareva</groupId>
-      <artifactId>nareva-transport</artifactId>
+      <artifactId>nareva-client</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -19,7 +19,7 @@ def run_test(arguments, work_directory):
     node_directory = federation.get_node_directory("national-0")
     roster_path = work_directory / "roster-2"
     federation.start_all_nodes()
-    federation.run_checked("enrol", "renew", node_directory)
+    federation.run_checked("enrol", "rekey", node_directory)
     federation.run_checked(
         "roster",
         "sign",

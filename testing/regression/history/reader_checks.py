@@ -13,12 +13,7 @@ def check_readers(history):
         if event["status"] not in (0, 401, 503) and (
             reader not in added or revoked.get(reader, math.inf) < event["start"]
         ):
-            is_documented = any(
-                (start["node"], start["reader"]) == (event["node"], reader)
-                and start["start"] < event["start"] < start["t"]
-                for start in history["isolated_start"]
-            )
-            yield "limit stored_list_while_isolated" if is_documented else "A1 revoked_reader_served", event["t"], label
+            yield "A1 revoked_reader_served", event["t"], label
         elif (
             event["status"] == 401
             and added.get(reader, math.inf) < event["start"]

@@ -64,12 +64,10 @@ def run_revocation(cluster, rng, name, token, variant):
             faults.stop_nodes(cluster.replicas)
             faults.start_nodes(cluster.replicas)
     elif variant == "isolated":
-        nodes, start = nodes[-1:], cluster.get_time()
+        nodes = nodes[-1:]
         with faults.apply_partition(cluster, "reset", lambda *link: nodes[0].name in link, nodes=[nodes[0].name]):
             replace_disks(cluster, nodes, is_empty=False)
             wait_until(lambda: read_with_token(cluster, nodes[0], name, token), 60)
-        seconds = wait_until(lambda: read_with_token(cluster, nodes[0], name, token) == 401, REPAIR_TIMEOUT_S)
-        cluster.record("isolated_start", node=nodes[0].name, start=start, reader=name, repair_s=seconds)
     elif variant.endswith("group"):  # As recovery.md describes: one replica gets an old copy, and the others none.
         with faults.lock_nodes(cluster, "lose_group", nodes, blocking=True):
             faults.stop_nodes(nodes)

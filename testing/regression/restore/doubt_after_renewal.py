@@ -23,7 +23,7 @@ def run_test(arguments, work_directory):
     federation.run_checked("backup", site_directory, work_directory / "site-backup")
     if not arguments.control:
         for node_id in arguments.renew:
-            federation.run_checked("enrol", "renew", federation.get_node_directory(node_id))
+            federation.run_checked("enrol", "rekey", federation.get_node_directory(node_id))
         federation.run_checked(
             "roster",
             "sign",

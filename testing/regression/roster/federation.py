@@ -88,7 +88,7 @@ class Federation(BaseFederation):
         return False
 
     def renew_keys(self, node_id):
-        output = self.run_checked("enrol", "renew", self.get_node_directory(node_id))
+        output = self.run_checked("enrol", "rekey", self.get_node_directory(node_id))
         return Path(re.search(r"Send (\S+) to", output)[1])
 
     def count_releases(self, site_id):

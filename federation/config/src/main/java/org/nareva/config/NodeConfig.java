@@ -331,11 +331,13 @@ public final class NodeConfig {
   }
 
   private static HttpConfig readHttp(TomlTable table) {
+    ConfigException.require(
+        table.find("token").isEmpty(),
+        "http.token is no longer supported; replace it by http.require_token = true, and give each reader a token with 'nareva reader add'");
     return new HttpConfig(
         table.get("listen").asAddress(),
         table.find("certificate").map(TomlValue::asPath).orElse(null),
         table.find("key").map(TomlValue::asPath).orElse(null),
-        table.find("token").map(TomlValue::asString).orElse(null),
         table.get("require_token", TomlValue::asBoolean, false));
   }
 

@@ -58,7 +58,7 @@ public record NodePlan(
     boolean isNational = groupId.equals(Roster.NATIONAL_GROUP);
     String id = groupId + (isNational ? "-" : "-replica-") + index;
     Role role = isNational ? Role.NATIONAL : Role.REGION;
-    HttpConfig http = new HttpConfig(httpListenAddress, null, null, null);
+    HttpConfig http = new HttpConfig(httpListenAddress, null, null);
     return new NodePlan(id, role, groupId, 0, 0, api, raft, http, Map.of(), Map.of(), null);
   }
 

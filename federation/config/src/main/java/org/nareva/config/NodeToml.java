@@ -27,9 +27,7 @@ final class NodeToml {
       ObjectNode httpTable = table.putObject("http").put("listen", http.listen().toString());
       addPath(httpTable, "certificate", http.certificate());
       addPath(httpTable, "key", http.key());
-      if (http.token() != null) {
-        httpTable.put("token", http.token());
-      } else if (http.requiresToken()) {
+      if (http.requiresToken()) {
         httpTable.put("require_token", true);
       }
     }

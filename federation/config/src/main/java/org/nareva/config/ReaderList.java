@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.ReaderSet;
@@ -56,26 +56,37 @@ public final class ReaderList {
 
   /** Parses a node's own file, whose entries were authorized when it stored them. */
   public static ReaderList parseStored(ReaderSet stored) {
-    return EMPTY.mergeMatching(stored.getEntriesList(), _ -> true);
+    return EMPTY.addChanges(EMPTY.parseMissing(stored.getEntriesList()));
   }
 
   /**
    * Returns this list with the {@code entries} that an operator of {@code roster} has signed.
    *
-   * @param trustsRevocations whether a revocation also counts if its signer is no operator, so that
-   *     it outlasts the operator who signed it
+   * @param isTrusted whether to take the entries of other signers too, so that a change outlasts
+   *     its operator. If not, a token with such a revocation is omitted altogether.
    */
-  public ReaderList mergeEntries(
-      Collection<Signed> entries, Roster roster, boolean trustsRevocations) {
-    return mergeMatching(
-        entries,
-        change ->
-            change.isAuthorizedBy(roster)
-                || (trustsRevocations && change.entry().getIsRevocation()));
+  public ReaderList mergeEntries(Collection<Signed> entries, Roster roster, boolean isTrusted) {
+    List<ReaderChange> missing = parseMissing(entries);
+    if (isTrusted) {
+      return addChanges(missing);
+    }
+    Set<ByteString> omittedHashes =
+        missing.stream()
+            .filter(change -> change.entry().getIsRevocation() && !change.isAuthorizedBy(roster))
+            .map(change -> change.entry().getTokenHash())
+            .collect(Collectors.toSet());
+    return addChanges(
+        missing.stream()
+            .filter(change -> change.isAuthorizedBy(roster))
+            .filter(
+                change ->
+                    change.entry().getIsRevocation()
+                        || !omittedHashes.contains(change.entry().getTokenHash()))
+            .toList());
   }
 
-  /** Returns whether {@code receiver} takes every revocation from {@code sender}. */
-  public static boolean trustsRevocations(Member receiver, Member sender) {
+  /** Returns whether {@code receiver} takes every entry from {@code sender}. */
+  public static boolean trustsSender(Member receiver, Member sender) {
     return sender.role() == Role.OPERATOR
         || sender.role() == Role.NATIONAL
         || (sender.role() == Role.REGION
@@ -83,20 +94,25 @@ public final class ReaderList {
             && sender.group().equals(receiver.group()));
   }
 
-  private ReaderList mergeMatching(Collection<Signed> entries, Predicate<ReaderChange> isAccepted) {
-    List<Signed> missing = entries.stream().filter(entry -> !hasEntry(entry)).toList();
-    if (missing.isEmpty()) {
+  private List<ReaderChange> parseMissing(Collection<Signed> entries) {
+    return entries.stream()
+        .filter(entry -> !hasEntry(entry))
+        .limit(MAX_CHANGE_COUNT)
+        .flatMap(entry -> ReaderChange.parseSigned(entry).stream())
+        .toList();
+  }
+
+  private ReaderList addChanges(List<ReaderChange> added) {
+    if (added.isEmpty()) {
       return this;
     }
     Map<ByteString, ReaderChange> merged = new HashMap<>(changesByBody);
-    for (Signed entry : missing) {
+    for (ReaderChange change : added) {
       if (merged.size() < MAX_CHANGE_COUNT) {
-        ReaderChange.parseSigned(entry)
-            .filter(isAccepted)
-            .ifPresent(change -> merged.put(entry.getBody(), change));
+        merged.put(change.signed().getBody(), change);
       }
     }
-    return merged.size() == changesByBody.size() ? this : new ReaderList(merged);
+    return new ReaderList(merged);
   }
 
   public boolean hasEntry(Signed entry) {

@@ -69,7 +69,23 @@ class ReaderListTest {
                 .build(),
             genuine.toBuilder().setBody(ByteString.copyFromUtf8("malformed")).build());
 
-    assertThat(ReaderList.EMPTY.mergeEntries(entries, roster, true).listChanges()).isEmpty();
+    assertThat(ReaderList.EMPTY.mergeEntries(entries, roster, false).listChanges()).isEmpty();
+    ReaderList trusted = ReaderList.EMPTY.mergeEntries(entries, roster, true);
+    for (String token : List.of("replica", "edited", "genuine")) {
+      assertThat(trusted.findReader(ReaderChange.hashToken(token), roster)).isEmpty();
+    }
+  }
+
+  @Test
+  void untrustedSenderAddsNoReaderWhoseRevocationIsRefused() {
+    ReaderChange addition = signAddition(operator, "a");
+    Signed revocation =
+        addition.signRevocation(federation.loadNode("national-0"), Instant.EPOCH).signed();
+
+    ReaderList list =
+        ReaderList.EMPTY.mergeEntries(List.of(addition.signed(), revocation), roster, false);
+
+    assertThat(list.listChanges()).isEmpty();
   }
 
   @Test
@@ -83,7 +99,7 @@ class ReaderListTest {
             receiver ->
                 ReaderList.EMPTY
                     .mergeEntries(
-                        entries, roster, ReaderList.trustsRevocations(receiver, replica.getSelf()))
+                        entries, roster, ReaderList.trustsSender(receiver, replica.getSelf()))
                     .isRevoked(ReaderChange.hashToken("a")))
         .containsExactlyElementsOf(roster.getReplicas("region-0"));
   }

@@ -13,6 +13,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.nareva.client.ReaderService;
+import org.nareva.client.ReaderStore;
 import org.nareva.config.FirstStartMarker;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
@@ -85,6 +87,7 @@ public final class KeyHolderNode implements AutoCloseable {
         List.of(
             service,
             service.headers,
+            new ReaderService(ReaderStore.open(config)),
             new RosterService(config.getRosters(), DurableFiles::write, () -> {}),
             WatermarkSection.createService(checkpoint),
             new CheckpointService(checkpoint, () -> FirstStartMarker.deleteMarker(marker)));

@@ -7,7 +7,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
@@ -27,6 +30,7 @@ public final class ReaderStore {
   private final @Nullable Path file;
   private volatile ReaderList list;
   private ReaderList storedList;
+  private final CountDownLatch confirmation = new CountDownLatch(1);
 
   private ReaderStore(NodeConfig config, @Nullable Path file, ReaderList list) {
     this.config = config;
@@ -40,14 +44,16 @@ public final class ReaderStore {
     return new ReaderStore(operator, null, ReaderList.EMPTY);
   }
 
-  /** Opens the list in a replica's data directory. Its peers restore an absent or damaged one. */
-  public static ReaderStore open(NodeConfig replica) throws IOException {
-    Path file = replica.getDataDirectory().resolve(FILE_NAME);
+  /**
+   * Opens the list in a server's data directory. Other servers restore an absent or damaged one.
+   */
+  public static ReaderStore open(NodeConfig server) throws IOException {
+    Path file = server.getDataDirectory().resolve(FILE_NAME);
     try {
       return new ReaderStore(
-          replica, file, ReaderList.parseStored(ReaderSet.parseFrom(Files.readAllBytes(file))));
+          server, file, ReaderList.parseStored(ReaderSet.parseFrom(Files.readAllBytes(file))));
     } catch (NoSuchFileException | InvalidProtocolBufferException _) {
-      return new ReaderStore(replica, file, ReaderList.EMPTY);
+      return new ReaderStore(server, file, ReaderList.EMPTY);
     }
   }
 
@@ -56,22 +62,43 @@ public final class ReaderStore {
   }
 
   /**
+   * Returns whether the list has every confirmed revocation. That is unknown after a start, since
+   * the disk may be old or empty. A later revocation is confirmed only once this node has it.
+   */
+  public boolean isCurrent() {
+    return confirmation.getCount() == 0;
+  }
+
+  /** Waits up to {@code timeout} for {@link #isCurrent}, and returns it. */
+  public boolean awaitCurrent(Duration timeout) throws InterruptedException {
+    return confirmation.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  void markCurrent() {
+    confirmation.countDown();
+  }
+
+  /**
    * Adds the acceptable {@code entries}, and returns the list once it is durable.
    *
    * @throws UncheckedIOException if it cannot be written; a revocation still takes effect
    */
   @CanIgnoreReturnValue
-  public synchronized ReaderList mergeEntries(Collection<Signed> entries, Member sender) {
+  public ReaderList mergeEntries(Collection<Signed> entries, Member sender) {
+    return mergeEntries(entries, ReaderList.trustsSender(config.getSelf(), sender));
+  }
+
+  @CanIgnoreReturnValue
+  synchronized ReaderList mergeEntries(Collection<Signed> entries, boolean isTrusted) {
     ReaderList previous = list;
-    ReaderList next =
-        previous.mergeEntries(
-            entries, config.getRoster(), ReaderList.trustsRevocations(config.getSelf(), sender));
+    ReaderList next = previous.mergeEntries(entries, config.getRoster(), isTrusted);
     list = next;
     if (file != null && !next.getDigest().equals(storedList.getDigest())) {
       next.listChanges().stream()
           .filter(change -> !previous.hasEntry(change.signed()))
           .forEach(change -> LOGGER.info("{}: {}", config.getSelf().id(), change));
       try {
+        DurableFiles.createDirectories(config.getDataDirectory());
         DurableFiles.write(file, next.toMessage().toByteArray());
       } catch (IOException e) {
         throw new UncheckedIOException("cannot write " + file, e);

@@ -22,7 +22,6 @@ import java.util.stream.Stream;
 import org.nareva.cli.ledger.LedgerSnapshot;
 import org.nareva.config.CertificateExpiry;
 import org.nareva.config.ConfigException;
-import org.nareva.config.HttpConfig;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.PrivacyUnit;
@@ -57,9 +56,6 @@ public final class LocalChecks {
     report.accept(checkKeys(config));
 
     checkHttpsCertificate(config, now).ifPresent(report);
-    if (self.role().isAggregator() && config.getHttp().token() != null) {
-      report.accept(Diagnosis.warn("read API", HttpConfig.TOKEN_ADVICE));
-    }
     report.accept(checkDisk(config));
     if (self.role() == Role.SITE) {
       report.accept(checkPolicy(config));

@@ -149,9 +149,7 @@ final class EnrolCommand {
       HttpConfig http = null;
       if (api != null && role.isAggregator()) {
         raft = createEndpoint(api.rosterAddress(), 1);
-        http =
-            new HttpConfig(
-                Address.createLoopback(api.rosterAddress().port() + 2), null, null, null);
+        http = new HttpConfig(Address.createLoopback(api.rosterAddress().port() + 2), null, null);
       }
       double siteWeight = isSite ? Objects.requireNonNullElse(weight, 1.0) : 0;
       return new NodePlan(
@@ -197,7 +195,6 @@ final class EnrolCommand {
 
   @Command(
       name = "rekey",
-      aliases = "renew",
       description =
           "Create a signing key that replaces a leaked one, or one from init, and its request.")
   static final class Rekey extends KeyGeneration {

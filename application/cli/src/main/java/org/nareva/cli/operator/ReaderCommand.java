@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.cli.common.ClientOptions;
 import org.nareva.cli.common.Output;
 import org.nareva.cli.common.ReadApiOptions;
+import org.nareva.client.ReaderSession;
 import org.nareva.config.CertificateExpiry;
 import org.nareva.config.ConfigException;
-import org.nareva.config.HttpConfig;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.ReaderChange;
 import org.nareva.config.ReaderList;
@@ -61,6 +61,7 @@ public final class ReaderCommand {
       description = "Add a reader, and print its token, which is stored nowhere.")
   static final class Add implements Callable<Integer> {
     private static final int TOKEN_BYTE_COUNT = 32;
+    private static final int MIN_TOKEN_LENGTH = 16;
 
     @Spec CommandSpec spec;
     @Mixin ClientOptions options;
@@ -79,7 +80,7 @@ public final class ReaderCommand {
     @Option(
         names = "--token-file",
         paramLabel = "FILE",
-        description = "Import this token, such as a former http.token, and print none.")
+        description = "Import this token, and print none.")
     @Nullable Path tokenFile;
 
     @Override
@@ -87,19 +88,26 @@ public final class ReaderCommand {
       List<ReaderScope> scopes = scopeNames.stream().map(Add::parseScope).toList();
       String token = tokenFile == null ? generateToken() : ReadApiOptions.readToken(tokenFile);
       ConfigException.require(
-          token.length() >= HttpConfig.MIN_TOKEN_LENGTH,
+          token.length() >= MIN_TOKEN_LENGTH,
           "the token in --token-file must have at least %d characters",
-          HttpConfig.MIN_TOKEN_LENGTH);
+          MIN_TOKEN_LENGTH);
       NodeConfig operator = options.loadOperatorConfig();
       ReaderChange addition =
           ReaderChange.signAddition(operator, name, token, scopes, Instant.now());
       try (var session = new ReaderSession(operator, options.getTimeout())) {
         requireNew(session.fetchList(), addition.entry().getTokenHash(), operator.getRoster());
-        List<String> missingIds = session.publishChanges(List.of(addition));
-        if (missingIds.size() == session.getReplicaCount()) {
+        if (session.countHolders() < Roster.KEY_THRESHOLD) {
           throw new IllegalStateException(
-              "no replica confirmed the reader; if 'nareva reader list' shows it, revoke it, and then add it again");
+              "%d key holders answered, but %d must store a reader; nothing was added"
+                  .formatted(session.countHolders(), Roster.KEY_THRESHOLD));
         }
+        ReaderSession.Confirmation confirmation = session.publishChanges(List.of(addition));
+        if (!confirmation.isDurable()) {
+          throw new IllegalStateException(
+              "%d key holders stored the reader, but %d must; if 'nareva reader list' shows it, revoke it, and then add it again"
+                  .formatted(confirmation.holderCount(), Roster.KEY_THRESHOLD));
+        }
+        List<String> missingIds = confirmation.missingIds();
         if (tokenFile == null) {
           spec.commandLine().getOut().println(token);
         }
@@ -201,7 +209,7 @@ public final class ReaderCommand {
                 .filter(each -> each.getName().equalsIgnoreCase(name))
                 .toList();
         ConfigException.require(
-            !known.isEmpty(), "no replica that answered has a reader \"%s\"", name);
+            !known.isEmpty(), "no server that answered has a reader \"%s\"", name);
         // A repeated command only sends the existing revocations again.
         List<ReaderChange> revocations = new ArrayList<>();
         for (ReaderChange change : known) {
@@ -211,7 +219,8 @@ public final class ReaderCommand {
             revocations.add(change.signRevocation(operator, Instant.now()));
           }
         }
-        List<String> missingIds = session.publishChanges(revocations);
+        ReaderSession.Confirmation confirmation = session.publishChanges(revocations);
+        List<String> missingIds = confirmation.missingIds();
         if (!missingIds.isEmpty()) {
           throw new IllegalStateException(
               "%d of %d replicas have revoked %s, but these may accept its token until they reach one of those: %s; repeat this command to check"
@@ -220,6 +229,11 @@ public final class ReaderCommand {
                       session.getReplicaCount(),
                       name,
                       String.join(", ", missingIds)));
+        }
+        if (!confirmation.isDurable()) {
+          throw new IllegalStateException(
+              "every replica refuses %s, but %d key holders store that, and %d must so that no restore undoes it; repeat this command"
+                  .formatted(name, confirmation.holderCount(), Roster.KEY_THRESHOLD));
         }
         spec.commandLine()
             .getOut()

@@ -205,8 +205,7 @@ class DashboardTest {
 
   @Test
   void budgetCardAndSiteListEqualTheLedgersAfterAPaidRefusedRound() throws Exception {
-    try (var federation =
-            new InProcessFederation(directory, List.of(8), 1, 1, DashboardTest::addToken);
+    try (var federation = createFederation(8, 1, 1);
         var site = new ScriptedSite(federation, DECLINING_SITE)) {
       federation.startNodes(DECLINING_SITE);
       federation.resumeTraining();
@@ -246,8 +245,7 @@ class DashboardTest {
 
   @Test
   void budgetCardFollowsTheSitesRaisedCaps() throws Exception {
-    try (var federation =
-        new InProcessFederation(directory, List.of(8), 1, 1, DashboardTest::addToken)) {
+    try (var federation = createFederation(8, 1, 1)) {
       double epsilon = Accountant.computeEpsilon(Accountant.computeRho(8, 1e-6) * 3.01, 1e-6);
       for (int index = 0; index < 8; index++) {
         Files.writeString(
@@ -273,8 +271,7 @@ class DashboardTest {
 
   @Test
   void budgetCardEqualsTheLedgerOfASiteWithASmallerDelta() throws Exception {
-    try (var federation =
-        new InProcessFederation(directory, List.of(8), 1, 1, DashboardTest::addToken)) {
+    try (var federation = createFederation(8, 1, 1)) {
       double ledgerEpsilon = runRoundWithSmallerDelta(federation);
 
       waitUntil(
@@ -285,8 +282,7 @@ class DashboardTest {
 
   @Test
   void budgetCardKeepsASitesSmallerDeltaWithoutItsRegion() throws Exception {
-    try (var federation =
-        new InProcessFederation(directory, List.of(8), 1, 1, DashboardTest::addToken)) {
+    try (var federation = createFederation(8, 1, 1)) {
       double ledgerEpsilon = runRoundWithSmallerDelta(federation);
 
       federation.stopNode("region-0-replica-0");
@@ -303,8 +299,7 @@ class DashboardTest {
 
   @Test
   void budgetCardKeepsTheSmallerDeltaOfARemovedSite() throws Exception {
-    try (var federation =
-        new InProcessFederation(directory, List.of(9), 1, 1, DashboardTest::addToken)) {
+    try (var federation = createFederation(9, 1, 1)) {
       double ledgerEpsilon = runRoundWithSmallerDelta(federation);
       Path rosterFile = directory.resolve("roster-2");
       runSuccessfully(
@@ -328,8 +323,7 @@ class DashboardTest {
 
   @Test
   void restoreLowersNeitherTheLatestVersionNorARemovedSitesSpend() throws Exception {
-    try (var federation =
-        new InProcessFederation(directory, List.of(9), 1, 2, DashboardTest::addToken)) {
+    try (var federation = createFederation(9, 1, 2)) {
       Path national = federation.directory.getNodeFile("national-0");
       Path site = federation.directory.getNodeFile("region-0-site-1");
       Path backup = directory.resolve("backup");
@@ -393,13 +387,22 @@ class DashboardTest {
   }
 
   private InProcessFederation createFederation(int replicaCount) throws Exception {
-    return new InProcessFederation(directory, List.of(9), replicaCount, 2, DashboardTest::addToken);
+    return createFederation(9, replicaCount, 2);
+  }
+
+  private InProcessFederation createFederation(int siteCount, int replicaCount, int roundCount)
+      throws Exception {
+    var federation =
+        new InProcessFederation(
+            directory, List.of(siteCount), replicaCount, roundCount, DashboardTest::addToken);
+    federation.storeReader(TOKEN);
+    return federation;
   }
 
   private static NodePlan addToken(NodePlan node) {
     return node.http() == null
         ? node
-        : node.withHttp(new HttpConfig(node.http().listen(), null, null, TOKEN));
+        : node.withHttp(new HttpConfig(node.http().listen(), null, null, true));
   }
 
   private double computeAuc(InProcessFederation federation, String id, long version)

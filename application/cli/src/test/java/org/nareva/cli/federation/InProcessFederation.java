@@ -15,6 +15,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,6 +38,7 @@ import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.AggregatorNode;
 import org.nareva.aggregator.AggregatorOptions;
 import org.nareva.client.GroupClient;
+import org.nareva.client.ReaderStore;
 import org.nareva.client.RegionClient;
 import org.nareva.client.RosterWatcher;
 import org.nareva.config.FederationDirectory;
@@ -45,6 +47,8 @@ import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.NodePlan;
 import org.nareva.config.Provisioner;
+import org.nareva.config.ReaderChange;
+import org.nareva.config.ReaderScope;
 import org.nareva.config.Role;
 import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
@@ -159,6 +163,18 @@ final class InProcessFederation implements AutoCloseable {
       if (member.role() != Role.OPERATOR && !Arrays.asList(excludedIds).contains(member.id())) {
         startNode(member.id());
       }
+    }
+  }
+
+  /** Stores a reader with every scope at the key holders, which must not have started. */
+  void storeReader(String token) throws IOException {
+    NodeConfig signer = directory.loadOperator();
+    ReaderChange addition =
+        ReaderChange.signAddition(
+            signer, "test", token, List.of(ReaderScope.values()), Instant.EPOCH);
+    for (Member holder : roster.getKeyHolders()) {
+      ReaderStore.open(directory.loadNode(holder.id()))
+          .mergeEntries(List.of(addition.signed()), signer.getSelf());
     }
   }
 

@@ -87,7 +87,7 @@ class NationalRenewalTest {
   private void publishRenewal(NodeConfig config) {
     Path request = config.getFile().resolveSibling("keys-2/" + config.getSelf().id() + ".request");
     Path roster = path.resolve("roster-2");
-    runSuccessfully("enrol", "renew", config.getFile());
+    runSuccessfully("enrol", "rekey", config.getFile());
     runSuccessfully(
         "roster",
         "sign",

@@ -101,9 +101,9 @@ class ReadApiTest {
                     node.http() == null
                         ? node
                         : node.withHttp(
-                            new HttpConfig(
-                                node.http().listen(), certificateFile, keyFile, TOKEN)));
+                            new HttpConfig(node.http().listen(), certificateFile, keyFile, true)));
         HttpClient client = HttpClient.newBuilder().sslContext(tls).build()) {
+      federation.storeReader(TOKEN);
       federation.startKeyHolders();
       federation.startNode("national-0");
       federation.startNode("region-0-replica-0");
@@ -135,7 +135,7 @@ class ReadApiTest {
             node.http() == null
                 ? node
                 : node.withHttp(
-                    new HttpConfig(node.http().listen(), certificateFile, keyFile, TOKEN));
+                    new HttpConfig(node.http().listen(), certificateFile, keyFile, true));
     try (var federation = new InProcessFederation(directory, List.of(8), 1, 1, enableHttps)) {
       federation.startNode("national-0");
       URI uri = URI.create("https://localhost:" + federation.getHttpUri("national-0").getPort());
@@ -162,8 +162,7 @@ class ReadApiTest {
         node ->
             node.http() == null
                 ? node
-                : node.withHttp(
-                    new HttpConfig(node.http().listen(), certificateFile, keyFile, null));
+                : node.withHttp(new HttpConfig(node.http().listen(), certificateFile, keyFile));
     try (var federation = new InProcessFederation(directory, List.of(8), 1, 1, enableHttps)) {
       NodeConfig config = federation.directory.loadNode("national-0");
       var warnings = new CertificateWarnings(config);

@@ -6,6 +6,7 @@ import static org.nareva.cli.CommandResult.runCommand;
 import static org.nareva.cli.federation.Consortium.runSuccessfully;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -13,22 +14,27 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.cli.CommandResult;
 import org.nareva.client.ReaderExchange;
 import org.nareva.client.ReaderStore;
 import org.nareva.config.HttpConfig;
+import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.ReaderChange;
 import org.nareva.config.ReaderScope;
+import org.nareva.protocol.v1.Signed;
 import org.nareva.storage.DurableFiles;
 
-/** Only replicas run. An allowed request for {@link #MODELS_PATH} needs no saved version. */
+/** No site runs. An allowed request for {@link #MODELS_PATH} needs no saved version. */
 class ReaderAccessTest {
   private static final String NATIONAL_ID = "national-0";
   private static final String REGIONAL_ID = "region-0-replica-0";
@@ -48,7 +54,7 @@ class ReaderAccessTest {
 
   @Test
   void eachReaderHasOnlyItsScopesOnEveryReplicaUntilItsRevocation() throws Exception {
-    startReplicas(null);
+    startServers();
     String viewer = addReader("viewer", "status");
     String analyst = addReader("analyst", "Models");
 
@@ -90,7 +96,7 @@ class ReaderAccessTest {
 
   @Test
   void replicaWithAnOldOrEmptyDiskCatchesUpBeforeItAnswers() throws Exception {
-    startReplicas(null);
+    startServers();
     String revoked = addReader("revoked", "status");
     federation.stopNode(REGIONAL_ID);
     CommandResult revocation = runCommand("reader", "revoke", operator, "revoked");
@@ -110,14 +116,133 @@ class ReaderAccessTest {
     runSuccessfully("reader", "revoke", operator, "revoked");
 
     federation.stopNode(NATIONAL_ID);
-    federation.stopNode(REGIONAL_ID);
-    startReplica(REGIONAL_ID);
     assertThat(fetchStatus(REGIONAL_ID, STATUS_PATH, added)).isEqualTo(200);
+  }
+
+  /** {@code survivorPrefix} selects the only servers whose disks have the revocation. */
+  @ParameterizedTest
+  @ValueSource(strings = {"keyholder", "region", "national"})
+  void revocationSurvivesOldDisksEverywhereElse(String survivorPrefix) throws Exception {
+    startServers();
+    String active = addReader("active", "status");
+    String revoked = addReader("revoked", "status");
+    byte[] oldList = Files.readAllBytes(getReadersFile(NATIONAL_ID));
+    runSuccessfully("reader", "revoke", operator, "revoked");
+
+    for (String id : Iterables.concat(REPLICA_IDS, listHolderIds())) {
+      federation.stopNode(id);
+    }
+    for (String id : Iterables.concat(REPLICA_IDS, listHolderIds())) {
+      if (!id.startsWith(survivorPrefix)) {
+        Files.write(getReadersFile(id), oldList);
+      }
+    }
+    for (String id : REPLICA_IDS) {
+      if (id.startsWith(survivorPrefix)) {
+        startReplica(id);
+      }
+    }
+    federation.startKeyHolders();
+
+    for (String id : REPLICA_IDS) {
+      if (!id.startsWith(survivorPrefix)) {
+        startReplica(id);
+      }
+    }
+    for (String id : REPLICA_IDS) {
+      assertThat(fetchStatusOnceConfirmed(id, revoked)).isEqualTo(401);
+      assertThat(fetchStatusOnceConfirmed(id, active)).isEqualTo(200);
+    }
+    byte[] currentList = Files.readAllBytes(getReadersFile(NATIONAL_ID));
+    for (String id : listHolderIds()) {
+      waitUntil(() -> Arrays.equals(Files.readAllBytes(getReadersFile(id)), currentList));
+    }
+  }
+
+  @Test
+  void isolatedReplicaWithAnOldDiskAcceptsNoToken() throws Exception {
+    startServers();
+    String revoked = addReader("revoked", "status");
+    byte[] oldList = Files.readAllBytes(getReadersFile(REGIONAL_ID));
+    runSuccessfully("reader", "revoke", operator, "revoked");
+    for (String id : Iterables.concat(REPLICA_IDS, listHolderIds())) {
+      federation.stopNode(id);
+    }
+    Files.write(getReadersFile(REGIONAL_ID), oldList);
+
+    startReplica(REGIONAL_ID);
+    assertThat(fetchStatus(REGIONAL_ID, STATUS_PATH, revoked)).isEqualTo(503);
+
+    federation.startKeyHolders();
+    startReplica(NATIONAL_ID);
+    assertThat(fetchStatusOnceConfirmed(REGIONAL_ID, revoked)).isEqualTo(401);
+  }
+
+  @Test
+  void restartedRegionConfirmsItsReadersWithAStandbyWhileTheNationalTierIsDown() throws Exception {
+    createFederation(List.of(8, 8));
+    federation.storeReader("token");
+    federation.startKeyHolders();
+    startReplica(NATIONAL_ID);
+    startReplica("region-1-replica-0");
+    assertThat(fetchStatusOnceConfirmed("region-1-replica-0", "token")).isEqualTo(200);
+    federation.stopNode(NATIONAL_ID);
+
+    startReplica(REGIONAL_ID);
+
+    assertThat(fetchStatusOnceConfirmed(REGIONAL_ID, "token")).isEqualTo(200);
+  }
+
+  @Test
+  void changeIsNotConfirmedWithFourKeyHolders() throws Exception {
+    startServers();
+    addReader("first", "status");
+    for (String id : listHolderIds().subList(0, 3)) {
+      federation.stopNode(id);
+    }
+
+    CommandResult addition = runCommand("reader", "add", operator, "second", "--scope=status");
+    CommandResult revocation = runCommand("reader", "revoke", operator, "first");
+
+    assertThat(addition.status()).isOne();
+    assertThat(addition.out()).isEmpty();
+    assertThat(revocation.status()).isOne();
+    assertThat(revocation.err()).contains("4 key holders");
+    assertThat(runSuccessfully("reader", "list", operator)).doesNotContain("second");
+  }
+
+  /** A replica's key stands in for that of a removed operator: neither is an operator's. */
+  @Test
+  void changesOfAFormerOperatorAreListedAndSurviveOnTheKeyHolders() throws Exception {
+    createFederation(List.of(8));
+    NodeConfig signer = federation.directory.loadOperator();
+    NodeConfig former = federation.directory.loadNode(REGIONAL_ID);
+    List<ReaderScope> scopes = List.of(ReaderScope.STATUS);
+    ReaderChange addition = ReaderChange.signAddition(signer, "ann", "ann", scopes, Instant.EPOCH);
+    List<Signed> entries =
+        List.of(
+            addition.signed(),
+            addition.signRevocation(former, Instant.EPOCH).signed(),
+            ReaderChange.signAddition(former, "bob", "bob", scopes, Instant.EPOCH).signed());
+    for (String id : listHolderIds()) {
+      ReaderStore.open(federation.directory.loadNode(id)).mergeEntries(entries, signer.getSelf());
+    }
+    federation.startKeyHolders();
+    for (String id : REPLICA_IDS) {
+      startReplica(id);
+    }
+
+    assertThat(runSuccessfully("reader", "list", operator))
+        .containsPattern("ann .* revoked")
+        .containsPattern("bob .* unauthorized");
+    assertThat(fetchStatusOnceConfirmed(NATIONAL_ID, "ann")).isEqualTo(401);
+    runSuccessfully("reader", "revoke", operator, "bob");
+    assertThat(runSuccessfully("reader", "list", operator)).containsPattern("bob .* revoked");
   }
 
   @Test
   void runningReplicaFetchesAListThatNeedsSeveralRequests() throws Exception {
-    startReplicas(null);
+    startServers();
     assertThat(fetchStatus(REGIONAL_ID, STATUS_PATH, "reader-1399")).isEqualTo(401);
     NodeConfig config = federation.directory.loadOperator();
     ReaderStore store = ReaderStore.createInMemory(config);
@@ -133,7 +258,11 @@ class ReaderAccessTest {
 
     try (var exchange = new ReaderExchange(config, store, InProcessFederation.TIMEOUT)) {
       assertThat(exchange.exchangeLists(config.getRoster().getReplicas("national")))
-          .containsEntry(NATIONAL_ID, store.getList().toMessage());
+          .hasEntrySatisfying(
+              NATIONAL_ID,
+              list ->
+                  assertThat(list.getEntriesList())
+                      .isEqualTo(store.getList().toMessage().getEntriesList()));
     }
 
     waitUntil(() -> fetchStatus(REGIONAL_ID, STATUS_PATH, "reader-1399") == 200);
@@ -141,7 +270,7 @@ class ReaderAccessTest {
 
   @Test
   void siteCannotFetchTheList() throws Exception {
-    startReplicas(null);
+    startServers();
     NodeConfig site = federation.directory.loadNode("region-0-site-0");
 
     try (var exchange =
@@ -152,23 +281,22 @@ class ReaderAccessTest {
 
   @Test
   void sharedTokenOfAnEarlierReleaseIsImportedAndThenRevoked() throws Exception {
-    startReplicas(SHARED_TOKEN);
-    assertThat(fetchStatuses(REGIONAL_ID, SHARED_TOKEN)).containsExactly(200, 200);
+    startServers();
     Path nodeFile = federation.directory.getNodeFile(NATIONAL_ID);
-    assertThat(runCommand("doctor", nodeFile).out())
-        .contains("WARN  read API: node.toml has http.token");
+    String settings = Files.readString(nodeFile);
+    Files.writeString(
+        nodeFile, settings.replace("require_token = true", "token = '" + SHARED_TOKEN + "'"));
+    CommandResult start = runCommand("aggregator", nodeFile);
+    assertThat(start.status()).isEqualTo(2);
+    assertThat(start.err()).contains("http.require_token = true").doesNotContain(SHARED_TOKEN);
+    Files.writeString(nodeFile, settings);
     Path tokenFile = Files.writeString(directory.resolve("token"), SHARED_TOKEN + "\r\n");
 
     assertThat(
             runSuccessfully(
                 "reader", "add", operator, "shared", "--scope=models", "--token-file", tokenFile))
         .isEmpty();
-    federation.stopNode(NATIONAL_ID);
-    Files.writeString(
-        nodeFile, Files.readString(nodeFile).replaceFirst("token = .*", "require_token = true"));
-    startReplica(NATIONAL_ID);
 
-    assertThat(Files.readString(nodeFile)).doesNotContain(SHARED_TOKEN);
     for (String id : REPLICA_IDS) {
       assertThat(fetchStatuses(id, SHARED_TOKEN)).containsExactly(401, 200);
     }
@@ -183,22 +311,40 @@ class ReaderAccessTest {
         .contains("has or had this token");
   }
 
-  private void startReplicas(@Nullable String sharedToken) throws Exception {
+  private void startServers() throws Exception {
+    createFederation(List.of(8));
+    federation.startKeyHolders();
+    for (String id : REPLICA_IDS) {
+      startReplica(id);
+    }
+  }
+
+  private List<String> listHolderIds() {
+    return federation.roster.getKeyHolders().stream().map(Member::id).toList();
+  }
+
+  private int fetchStatusOnceConfirmed(String id, String token) throws Exception {
+    var status = new AtomicInteger();
+    waitUntil(
+        () -> {
+          status.set(fetchStatus(id, STATUS_PATH, token));
+          return status.get() != 503;
+        });
+    return status.get();
+  }
+
+  private void createFederation(List<Integer> regionSizes) throws Exception {
     federation =
         new InProcessFederation(
             directory,
-            List.of(8),
+            regionSizes,
             1,
             1,
             node ->
                 node.http() == null
                     ? node
-                    : node.withHttp(
-                        new HttpConfig(node.http().listen(), null, null, sharedToken, true)));
+                    : node.withHttp(new HttpConfig(node.http().listen(), null, null, true)));
     operator = federation.directory.path();
-    for (String id : REPLICA_IDS) {
-      startReplica(id);
-    }
   }
 
   private void startReplica(String id) throws IOException {

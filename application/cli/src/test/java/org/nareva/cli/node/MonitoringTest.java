@@ -57,8 +57,7 @@ class MonitoringTest {
         node ->
             node.http() == null
                 ? node
-                : node.withHttp(
-                    new HttpConfig(node.http().listen(), certificateFile, keyFile, null));
+                : node.withHttp(new HttpConfig(node.http().listen(), certificateFile, keyFile));
     Schedule schedule = new Schedule(Duration.ZERO, TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, 1, false);
     Settings settings = Settings.create(DIMENSION, new Budget(8, 1e-6, 5), 8, schedule);
     federation =

@@ -5,16 +5,16 @@ import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.ReaderStore;
-import org.nareva.config.HttpConfig;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.ReaderChange;
-import org.nareva.config.ReaderList;
 import org.nareva.config.ReaderScope;
+import org.nareva.config.Role;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Reason;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,19 +27,12 @@ public final class ReaderAccess implements AutoCloseable {
     MISSING_SCOPE
   }
 
-  private record Reader(String name, List<ReaderScope> scopes) {}
-
   private static final Logger LOGGER = LoggerFactory.getLogger(ReaderAccess.class);
-
-  /** No added reader's name has a dot. */
-  private static final Reader SHARED_READER =
-      new Reader("http.token", List.of(ReaderScope.values()));
 
   private final NodeConfig config;
   private final ReaderStore store;
-  private final @Nullable ByteString sharedTokenHash;
 
-  /** Null if the read API requires no token. */
+  /** Null at a regional replica that requires no token. */
   private final @Nullable ReaderSync sync;
 
   private final Cache<String, Boolean> recentLogLines =
@@ -48,48 +41,46 @@ public final class ReaderAccess implements AutoCloseable {
   public ReaderAccess(NodeConfig config, ReaderStore store) {
     this.config = config;
     this.store = store;
-    HttpConfig http = config.getHttp();
-    sharedTokenHash = http.token() == null ? null : ReaderChange.hashToken(http.token());
-    sync = http.requiresToken() ? new ReaderSync(config, store) : null;
-    if (sharedTokenHash != null) {
-      LOGGER.warn("{}: {}", config.getSelf().id(), HttpConfig.TOKEN_ADVICE);
-    }
+    sync =
+        config.getHttp().requiresToken() || config.getSelf().role() == Role.NATIONAL
+            ? new ReaderSync(config, store)
+            : null;
   }
 
-  /** Allows a reader that has any of {@code acceptedScopes}. Logs each outcome once an hour. */
+  /**
+   * Allows a reader that has any of {@code acceptedScopes}. Logs each outcome once an hour.
+   *
+   * @throws RefusedException if this replica's list may lack a revocation
+   */
   public Decision decideRequest(String token, Set<ReaderScope> acceptedScopes)
       throws InterruptedException {
-    if (sync == null) {
+    if (sync == null || !config.getHttp().requiresToken()) {
       return Decision.ALLOWED;
     }
-    if (token.isEmpty()) {
+    // Only hashes are compared, so the duration reveals nothing about a token.
+    ByteString tokenHash = ReaderChange.hashToken(token);
+    if (token.isEmpty() || store.getList().isRevoked(tokenHash)) {
       return Decision.UNKNOWN_TOKEN;
     }
-    sync.awaitFirstExchange();
-    Optional<Reader> reader = findReader(ReaderChange.hashToken(token));
+    if (!sync.confirmList()) {
+      throw new RefusedException(
+          Reason.BUSY,
+          "since its start, this replica has confirmed its readers with neither 5 key holders nor a confirmed replica");
+    }
+    Optional<ReaderChange> reader = store.getList().findReader(tokenHash, config.getRoster());
     if (reader.isEmpty()) {
       return Decision.UNKNOWN_TOKEN;
     }
-    boolean isAllowed = !Collections.disjoint(reader.get().scopes(), acceptedScopes);
+    boolean isAllowed = !Collections.disjoint(reader.get().listScopes(), acceptedScopes);
     String line =
         "reader "
-            + reader.get().name()
+            + reader.get().getName()
             + (isAllowed ? " reads " : " may not read ")
             + acceptedScopes;
     if (recentLogLines.asMap().putIfAbsent(line, true) == null) {
       LOGGER.info("{}: {}", config.getSelf().id(), line);
     }
     return isAllowed ? Decision.ALLOWED : Decision.MISSING_SCOPE;
-  }
-
-  /** Compares hashes, so its duration reveals nothing about a token. */
-  private Optional<Reader> findReader(ByteString tokenHash) {
-    ReaderList list = store.getList();
-    if (tokenHash.equals(sharedTokenHash) && !list.hasToken(tokenHash)) {
-      return Optional.of(SHARED_READER);
-    }
-    return list.findReader(tokenHash, config.getRoster())
-        .map(addition -> new Reader(addition.getName(), addition.listScopes()));
   }
 
   @Override

@@ -2,27 +2,33 @@ package org.nareva.aggregator.readers;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.nareva.client.ReaderExchange;
 import org.nareva.client.ReaderStore;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
+import org.nareva.config.ReaderList;
 import org.nareva.config.Role;
 
 /**
- * Fetches the changes of readers that this replica has missed, from its peers and the national
- * replicas. The operator sends each change to every replica itself, so this only repairs.
+ * Confirms this replica's readers after its start, and then repairs missed changes: its own, and at
+ * the national tier those of the key holders, which dial nobody.
  */
 final class ReaderSync implements AutoCloseable {
   private static final Duration INTERVAL = Duration.ofSeconds(10);
+  private static final Duration MIN_INTERVAL = Duration.ofSeconds(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private final NodeConfig config;
   private final ReaderStore store;
   private final CountDownLatch firstExchange = new CountDownLatch(1);
+  private final Semaphore retryRequests = new Semaphore(0);
   private final Thread thread;
 
   ReaderSync(NodeConfig config, ReaderStore store) {
@@ -31,25 +37,43 @@ final class ReaderSync implements AutoCloseable {
     thread = Thread.startVirtualThread(this::runExchanges);
   }
 
-  /** Waits until each source has answered or failed once, since the disk may be old or empty. */
-  void awaitFirstExchange() throws InterruptedException {
+  /** Returns whether the list is {@link ReaderStore#isCurrent current}, after trying once more. */
+  boolean confirmList() throws InterruptedException {
     firstExchange.await();
+    if (!store.isCurrent()) {
+      retryRequests.release();
+    }
+    return store.awaitCurrent(TIMEOUT.dividedBy(2));
   }
 
   private void runExchanges() {
     Member self = config.getSelf();
-    Predicate<Member> isSource =
-        replica -> replica.role() == Role.NATIONAL || replica.group().equals(self.group());
+    boolean isNational = self.role() == Role.NATIONAL;
+    Predicate<Member> isHolder = server -> server.role() == Role.KEY_HOLDER;
+    Predicate<Member> isTrusted = server -> ReaderList.trustsSender(self, server);
+    // Key holders admit no regional replica.
+    Predicate<Member> canConfirm =
+        isTrusted.or(
+            isNational ? isHolder : server -> config.getRoster().isHost(server, self.group()));
     try {
-      // After a restore of the national group, only the regions have the list.
-      exchangeLists(listReplicas(isSource.or(_ -> self.role() == Role.NATIONAL)));
+      // After the loss of the national group and of the key holders, only the regions have the
+      // list.
+      exchangeLists(listServers(canConfirm.or(_ -> isNational)));
       firstExchange.countDown();
+      while (!store.isCurrent()) {
+        Thread.sleep(MIN_INTERVAL);
+        var _ = retryRequests.tryAcquire(INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+        var _ = retryRequests.drainPermits();
+        exchangeLists(listServers(canConfirm));
+      }
       while (true) {
         Thread.sleep(INTERVAL);
-        List<Member> sources = listReplicas(isSource);
-        if (!sources.isEmpty()) {
-          exchangeLists(List.of(sources.get(ThreadLocalRandom.current().nextInt(sources.size()))));
+        List<Member> servers = new ArrayList<>(selectRandomServer(isTrusted));
+        if (isNational) {
+          servers.addAll(listServers(isHolder));
+          servers.addAll(selectRandomServer(server -> server.role() == Role.REGION));
         }
+        exchangeLists(servers);
       }
     } catch (InterruptedException _) {
       // The replica stops, and has closed its read API.
@@ -57,17 +81,25 @@ final class ReaderSync implements AutoCloseable {
     }
   }
 
+  /** Returns one server, or none if none matches. */
+  private List<Member> selectRandomServer(Predicate<Member> filter) {
+    List<Member> servers = listServers(filter);
+    return servers.isEmpty()
+        ? servers
+        : List.of(servers.get(ThreadLocalRandom.current().nextInt(servers.size())));
+  }
+
   /** Keeps no connection, since each national replica would hold one for every regional replica. */
-  private void exchangeLists(List<Member> replicas) throws InterruptedException {
+  private void exchangeLists(List<Member> servers) throws InterruptedException {
     try (var exchange = new ReaderExchange(config, store, TIMEOUT)) {
-      exchange.exchangeLists(replicas);
+      exchange.exchangeLists(servers);
     }
   }
 
-  private List<Member> listReplicas(Predicate<Member> filter) {
+  private List<Member> listServers(Predicate<Member> filter) {
     return config.getRoster().getMembers().stream()
-        .filter(
-            member -> member.role().isAggregator() && !member.id().equals(config.getSelf().id()))
+        .filter(member -> member.role().isAggregator() || member.role() == Role.KEY_HOLDER)
+        .filter(member -> !member.id().equals(config.getSelf().id()))
         .filter(filter)
         .toList();
   }

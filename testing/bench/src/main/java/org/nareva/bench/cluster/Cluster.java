@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -27,11 +28,15 @@ import org.nareva.bench.control.Parallel;
 import org.nareva.bench.control.ProcessPlan;
 import org.nareva.bench.history.NodeDisks;
 import org.nareva.bench.history.Recorder;
+import org.nareva.bench.history.Replica;
 import org.nareva.bench.workload.Workload;
 import org.nareva.client.GroupClient;
+import org.nareva.client.ReaderSession;
 import org.nareva.config.Address;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
+import org.nareva.config.ReaderChange;
+import org.nareva.config.ReaderScope;
 import org.nareva.config.Roster;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.slf4j.Logger;
@@ -149,6 +154,26 @@ public final class Cluster implements NodeDisks, AutoCloseable {
   /** Returns a node's configuration without its host's paths and routes. */
   public NodeConfig getConfig(String nodeId) {
     return configs.computeIfAbsent(nodeId, provisioning.getFederation()::loadNode);
+  }
+
+  public Replica getReadApi(String replicaId) {
+    return Replica.of(getConfig(replicaId), provisioning.getReadToken());
+  }
+
+  /** Adds this run's reader, if the read API needs one. Returns whether every server has it. */
+  public boolean addReader() throws InterruptedException {
+    String token = provisioning.getReadToken();
+    if (token == null) {
+      return true;
+    }
+    List<ReaderScope> scopes = List.of(ReaderScope.values());
+    try (var session = new ReaderSession(operator, FINISH_TIMEOUT)) {
+      session.fetchList();
+      ReaderSession.Confirmation confirmation =
+          session.publishChanges(
+              List.of(ReaderChange.signAddition(operator, "bench", token, scopes, Instant.EPOCH)));
+      return confirmation.isDurable() && confirmation.missingIds().isEmpty();
+    }
   }
 
   /** Returns the TLS context for the read API, or null if that is plain HTTP. */

@@ -70,12 +70,16 @@ final class Provisioning {
             directory.resolve(WorkDirectory.READ_ENDPOINTS),
             placement.keySet().stream()
                 .filter(plan -> plan.role() == Role.REGION && setup.workload().sitesRead())
-                .map(plan -> Replica.of(federation.loadNode(plan.name())))
+                .map(plan -> Replica.of(federation.loadNode(plan.name()), getReadToken()))
                 .toList());
   }
 
   FederationDirectory getFederation() {
     return federation;
+  }
+
+  @Nullable String getReadToken() {
+    return credentials == null ? null : credentials.token();
   }
 
   @Nullable SSLContext createReaderContext() throws IOException {
@@ -181,11 +185,11 @@ final class Provisioning {
     var listen = new Address(listenHost, http.listen().port());
     return node.withHttp(
         credentials == null
-            ? new HttpConfig(listen, null, null, null)
+            ? new HttpConfig(listen, null, null)
             : new HttpConfig(
                 listen,
                 directory.resolve(WorkDirectory.HTTP_CERTIFICATE),
                 directory.resolve(WorkDirectory.HTTP_KEY),
-                credentials.token()));
+                /* requiresToken= */ true));
   }
 }

@@ -20,7 +20,6 @@ import org.nareva.bench.history.HistoryEvent.LatestRead;
 import org.nareva.bench.history.HistoryEvent.ObserverFailed;
 import org.nareva.bench.history.HistoryEvent.Topology;
 import org.nareva.bench.history.HistoryEvent.VersionUnreadable;
-import org.nareva.config.NodeConfig;
 import org.nareva.protocol.v1.Version;
 import tools.jackson.databind.JsonNode;
 
@@ -77,19 +76,18 @@ public final class ModelWatcher implements AutoCloseable {
   /**
    * Starts {@code readerCount} readers, or one that reads only national replicas if that is 0.
    *
-   * @param aggregators every regional and national replica
+   * @param replicas every regional and national replica
    * @param tls null for plain HTTP
    * @param listener receives each read that is the first to return so high a version
    */
   public static ModelWatcher start(
       Recorder recorder,
-      List<NodeConfig> aggregators,
+      List<Replica> replicas,
       NodeDisks disks,
       @Nullable SSLContext tls,
       int readerCount,
       long seed,
       Consumer<LatestRead> listener) {
-    List<Replica> replicas = aggregators.stream().map(Replica::of).toList();
     var watcher = new ModelWatcher(recorder, replicas, disks, tls, listener);
     watcher.startThreads(
         readerCount == 0 ? watcher.nationalReplicas : replicas, Math.max(1, readerCount), seed);

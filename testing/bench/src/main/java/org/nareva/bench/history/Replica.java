@@ -25,13 +25,13 @@ import org.nareva.config.Roster;
 /** An aggregator replica's read API. */
 public record Replica(String id, String group, URI baseUri, @Nullable String token) {
   /** The listen address may be a wildcard, so the host is the one that the roster publishes. */
-  public static Replica of(NodeConfig config) {
+  public static Replica of(NodeConfig config, @Nullable String token) {
     var http = config.getHttp();
     Member self = config.getSelf();
     var address =
         new Address(Objects.requireNonNull(self.apiAddress()).host(), http.listen().port());
     String scheme = http.certificate() == null ? "http" : "https";
-    return new Replica(self.id(), self.group(), URI.create(scheme + "://" + address), http.token());
+    return new Replica(self.id(), self.group(), URI.create(scheme + "://" + address), token);
   }
 
   boolean isNational() {

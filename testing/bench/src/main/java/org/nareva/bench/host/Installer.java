@@ -81,7 +81,7 @@ record Installer(WorkDirectory directory, Network network) {
       validation.retain("synthetic_seed", "record_count");
     }
     if (table.get("http") instanceof ObjectNode http
-        && http.retain("listen", "token").has("token")) {
+        && http.retain("listen", "require_token").has("require_token")) {
       http.put("certificate", federation.path().resolve(WorkDirectory.HTTP_CERTIFICATE).toString());
       http.put("key", federation.path().resolve(WorkDirectory.HTTP_KEY).toString());
     }

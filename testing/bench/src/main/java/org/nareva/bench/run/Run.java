@@ -21,7 +21,6 @@ import org.nareva.bench.history.History;
 import org.nareva.bench.history.HistoryEvent;
 import org.nareva.bench.history.ModelWatcher;
 import org.nareva.bench.history.Recorder;
-import org.nareva.bench.history.Replica;
 import org.nareva.bench.report.Report;
 import org.nareva.bench.report.ReportBuilder;
 import org.nareva.bench.report.RoundLog;
@@ -105,8 +104,14 @@ final class Run implements ClusterListener {
                 cluster.getHostCount() == 1 ? "" : " on " + cluster.getHostCount() + " hosts"));
     cluster.startProcesses(this);
     awaitHealthyCluster();
+    for (int attempt = 1; !cluster.addReader(); attempt++) {
+      if (attempt == 3) {
+        throw new RunFailedException("not every server has stored the run's reader");
+      }
+      awaitHealthyCluster();
+    }
     String nationalId = cluster.listReplicaIds(Roster.NATIONAL_GROUP).getFirst();
-    progress.accept("dashboard: " + Replica.of(cluster.getConfig(nationalId)).baseUri() + "/");
+    progress.accept("dashboard: " + cluster.getReadApi(nationalId).baseUri() + "/");
     injector.prepareFirstRound();
     awaitHealthyCluster();
   }
@@ -117,7 +122,7 @@ final class Run implements ClusterListener {
             ModelWatcher.start(
                 recorder,
                 cluster.listReplicas().stream()
-                    .map(plan -> cluster.getConfig(plan.name()))
+                    .map(plan -> cluster.getReadApi(plan.name()))
                     .toList(),
                 cluster,
                 cluster.createReaderContext(),

@@ -48,9 +48,7 @@ final class VersionEvaluator implements AutoCloseable {
     this.log = log;
     this.progress = progress;
     List<Replica> replicas =
-        cluster.listReplicaIds(Roster.NATIONAL_GROUP).stream()
-            .map(id -> Replica.of(cluster.getConfig(id)))
-            .toList();
+        cluster.listReplicaIds(Roster.NATIONAL_GROUP).stream().map(cluster::getReadApi).toList();
     reader =
         new ModelReader(
             new ReadEndpoints(

@@ -90,7 +90,7 @@ class MarkedRecordsTest {
     ModelWatcher watcher =
         ModelWatcher.start(
             recorder,
-            aggregators,
+            aggregators.stream().map(config -> Replica.of(config, null)).toList(),
             new LocalDisks(
                 dataDirectories, List.copyOf(dataDirectories.values()), recorder.getMarker()),
             null,

@@ -1,8 +1,7 @@
-package org.nareva.aggregator.readers;
+package org.nareva.client;
 
 import io.grpc.stub.StreamObserver;
 import java.io.UncheckedIOException;
-import org.nareva.client.ReaderStore;
 import org.nareva.config.Member;
 import org.nareva.config.ReaderList;
 import org.nareva.config.Role;
@@ -12,7 +11,7 @@ import org.nareva.protocol.v1.ReadersGrpc;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.transport.Callers;
 
-/** A replica's side of the exchange of reader lists. */
+/** A server's side of the exchange of reader lists. */
 public final class ReaderService extends ReadersGrpc.ReadersImplBase {
   private final ReaderStore store;
 
@@ -24,6 +23,8 @@ public final class ReaderService extends ReadersGrpc.ReadersImplBase {
   public void exchangeReaders(ReaderSet request, StreamObserver<ReaderSet> response) {
     Member caller =
         Callers.require(member -> member.role() == Role.OPERATOR || member.role().isAggregator());
+    // Read first, so that the reply's list is at least the confirmed one.
+    boolean isCurrent = store.isCurrent();
     ReaderList list;
     try {
       list = store.mergeEntries(request.getEntriesList(), caller);
@@ -31,10 +32,11 @@ public final class ReaderService extends ReadersGrpc.ReadersImplBase {
       throw new RefusedException(
           Reason.STORAGE_FAILURE, "cannot store the readers: " + e.getCause());
     }
-    response.onNext(
+    ReaderSet.Builder reply =
         list.getDigest().equals(request.getDigest())
-            ? ReaderSet.newBuilder().setDigest(list.getDigest()).build()
-            : list.toMessage());
+            ? ReaderSet.newBuilder().setDigest(list.getDigest())
+            : list.toMessage().toBuilder();
+    response.onNext(reply.setIsCurrent(isCurrent).build());
     response.onCompleted();
   }
 }
