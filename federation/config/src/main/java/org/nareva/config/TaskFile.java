@@ -25,6 +25,13 @@ public record TaskFile(String id, Settings settings, @Nullable InitialModel init
         });
   }
 
+  /** Returns this task, which must have records, without held-out patients. */
+  public TaskFile withoutEvaluation() {
+    ObjectNode tree = Mappers.JSON.valueToTree(settings);
+    tree.withObjectProperty("records").remove("evaluation");
+    return new TaskFile(id, Mappers.JSON.treeToValue(tree, Settings.class), initialModel);
+  }
+
   /**
    * Returns this task with {@code file} as its version 0. Under the hospital unit, that run
    * averages.

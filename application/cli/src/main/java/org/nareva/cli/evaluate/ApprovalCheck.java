@@ -8,10 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.OptionalLong;
 import org.nareva.cli.common.ClientOptions;
 import org.nareva.cli.common.TaskOptions;
-import org.nareva.cli.model.ModelDownload;
 import org.nareva.cli.task.ResultCommand;
 import org.nareva.client.status.TaskSummary;
 import org.nareva.config.NodeConfig;
@@ -23,13 +21,11 @@ import org.nareva.config.TaskKind;
 import org.nareva.model.evaluation.PrivateEvaluation;
 import org.nareva.model.heldout.EvaluationRequest;
 import org.nareva.model.heldout.EvaluationResult;
-import org.nareva.model.heldout.ModelBundle;
 import org.nareva.records.RecordSchema;
 import org.nareva.storage.DurableFiles;
-import org.nareva.tensors.TensorFile;
 
 /**
- * What a version's own evaluation, and every evaluation on request of the same weights and label,
+ * What the evaluations of a version's weights, by training rounds and on request with its label,
  * say about its approval.
  */
 public final class ApprovalCheck {
@@ -61,15 +57,18 @@ public final class ApprovalCheck {
     }
     Path directory = Files.createTempDirectory("nareva-model");
     try {
-      Path file = directory.resolve("model.safetensors");
-      var _ =
-          ModelDownload.saveWeights(config, OptionalLong.of(version), file, options.getTimeout());
-      PrivateEvaluation.findInFile(file).ifPresent(check::addOwnEvaluation);
-      try (TensorFile model = TensorFile.open(file)) {
-        String digest = ModelBundle.computeDigest(model);
-        for (String taskId : taskIds) {
-          check.addTask(config.selectFirstTask(), options, taskId, digest, records);
-        }
+      var rounds =
+          new RoundEvaluations(
+              config, options.getTimeout(), directory.resolve("model.safetensors"));
+      RoundEvaluations.Model model = rounds.downloadModel(version);
+      if (settings.optimizer() == Optimizer.NEWTON) {
+        rounds.listEvaluations(model).forEach(check::addOwnEvaluation);
+      }
+      for (String taskId : taskIds) {
+        check.addTask(config.selectFirstTask(), options, taskId, model.digest(), records);
+      }
+      if (!check.hasMeasuredCalibration && model.evaluation() != null) {
+        check.addEarlierEvaluation(model.evaluation());
       }
     } finally {
       DurableFiles.deleteRecursively(directory);
@@ -92,6 +91,19 @@ public final class ApprovalCheck {
   private void addOwnEvaluation(PrivateEvaluation evaluation) {
     evaluation.findMiscalibration().ifPresent(miscalibrations::add);
     hasMeasuredCalibration |= evaluation.groups().getFirst().observedRate() != null;
+  }
+
+  /** Miscalibrated weights need evidence that a later step has corrected them. */
+  private void addEarlierEvaluation(PrivateEvaluation evaluation) {
+    if (evaluation.gradientRoundsSince() > 0) {
+      evaluation
+          .findMiscalibration()
+          .ifPresent(
+              problem ->
+                  miscalibrations.add(
+                      "no evaluation has measured its own weights yet, and for the weights that it was trained from, "
+                          + problem));
+    }
   }
 
   private void addTask(

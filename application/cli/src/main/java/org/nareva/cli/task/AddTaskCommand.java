@@ -5,6 +5,8 @@ import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ import org.nareva.model.ModelFile;
 import org.nareva.model.SchemaChange;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.v1.Version;
+import org.nareva.records.CodeSystem;
 import org.nareva.records.FeatureMap;
 import org.nareva.records.RecordSchema;
 import org.nareva.storage.DurableFiles;
@@ -84,6 +87,7 @@ final class AddTaskCommand implements Callable<Integer> {
       if (sourceName != null) {
         NodeConfig source =
             TaskOptions.selectTask(operator, Task.parseName(sourceName), options.getTimeout());
+        file = limitHeldOutPatients(source.getRoster().getSettings(), file, err);
         Path start = directory.resolve("start.safetensors");
         if (downloadStart(source, file.settings(), start)) {
           parameters.put(ModelDescriptions.NOISED_START_KEY, true);
@@ -150,6 +154,33 @@ final class AddTaskCommand implements Callable<Integer> {
         .isPresent();
   }
 
+  /**
+   * A task must not be evaluated on patients who trained its source. A lower fraction holds out a
+   * subset of the same patients.
+   */
+  private static TaskFile limitHeldOutPatients(Settings previous, TaskFile file, PrintWriter err) {
+    double previousFraction = getHeldOutFraction(previous);
+    double nextFraction = getHeldOutFraction(file.settings());
+    if (previous.records() != null && previousFraction == 0 && nextFraction > 0) {
+      err.println("Every patient has trained the source, so this task holds out none.");
+      return file.withoutEvaluation();
+    }
+    ConfigException.require(
+        nextFraction <= previousFraction,
+        "--from would evaluate the task on patients who trained the source; %s",
+        previous.records() == null
+            ? "delete its [records] table"
+            : "set records.evaluation.held_out_fraction = " + previousFraction);
+    return file;
+  }
+
+  private static double getHeldOutFraction(Settings settings) {
+    RecordSchema records = settings.records();
+    return records == null || records.evaluation() == null
+        ? 0
+        : records.evaluation().heldOutFraction();
+  }
+
   private static void requireConvertible(@Nullable RecordSchema previous, Settings settings) {
     RecordSchema next = settings.records();
     if (previous == null || next == null) {
@@ -162,6 +193,19 @@ final class AddTaskCommand implements Callable<Integer> {
         previous.encoding() == next.encoding(),
         "--from needs records.encoding = %d",
         previous.encoding());
+    List<String> previousColumns = previous.listFeatureColumns();
+    for (String column : next.listFeatureColumns()) {
+      // A code's weight depends on how its system spells it.
+      Optional<CodeSystem> system = previous.findCodeSystem(column);
+      ConfigException.require(
+          RecordSchema.findUnlistedColumn(List.of(column), previousColumns).isPresent()
+              || system.equals(next.findCodeSystem(column)),
+          "--from needs the source's code system for column \"%s\", or its codes lose their weights; %s",
+          column,
+          system
+              .map(each -> "set records.code_systems.\"%s\" = \"%s\"".formatted(column, each))
+              .orElse("delete that column from records.code_systems"));
+    }
     FeatureMap previousMap = FeatureMap.createRaw(settings.dimension(), previous);
     // Only the Newton optimizer chooses knots for a supplied model.
     ConfigException.require(

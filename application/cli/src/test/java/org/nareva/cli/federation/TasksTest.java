@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
@@ -22,6 +24,7 @@ import org.nareva.client.ModelReader;
 import org.nareva.client.ReadEndpoints;
 import org.nareva.documents.Artifact;
 import org.nareva.model.ModelDescription;
+import org.nareva.model.evaluation.PrivateEvaluation;
 import org.nareva.privacy.Accountant;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.v1.Version;
@@ -32,6 +35,62 @@ import tools.jackson.databind.JsonNode;
 class TasksTest {
   private static final String MORTALITY = "label = 'died', patient_id = 'id', numeric = ['age']";
   private static final String SITE = "region-0-site-0";
+
+  @Test
+  void approvalJudgesTheEvaluationOfTheVersionsOwnWeights(@TempDir Path directory)
+      throws Exception {
+    try (var federation = new TaskFederation(directory, "patient", List.of(8), 1)) {
+      joinTask(federation.path, "*", "--share=0.8");
+      federation.nodes.resumeTraining();
+      federation.awaitFinish("main", 2);
+      // Mortality starts from the readmission model, whose risks are far from its own.
+      Path file = federation.writeTask("died", 6, MORTALITY);
+      Files.writeString(file, Files.readString(file).replace("share = 0.1", "share = 0.8"));
+      federation.requireSuccess("task", "add", file, "--from=main");
+      federation.awaitFinish("died", 6);
+
+      int judgedCount = 0;
+      for (int number = 1; number < 6; number++) {
+        Path next = directory.resolve("next.safetensors");
+        federation.requireSuccess(
+            "model", "get", "--task=died", "--version=" + (number + 1), "--output=" + next);
+        Optional<PrivateEvaluation> evaluation = PrivateEvaluation.findInFile(next);
+        if (evaluation.isPresent()) {
+          CommandResult approval =
+              federation.runAsOperator("model", "approve", number, "--task=died");
+          Optional<String> problem = evaluation.get().findMiscalibration();
+          assertThat(approval.status()).as("%s", approval).isEqualTo(problem.isEmpty() ? 0 : 2);
+          assertThat(approval.err()).contains(problem.orElse("")).doesNotContain("No evaluation");
+          judgedCount++;
+        }
+      }
+      assertThat(judgedCount).isGreaterThan(2);
+    }
+  }
+
+  @Test
+  void taskCannotReadItsSourcesCodesOrHeldOutPatientsDifferently(@TempDir Path directory)
+      throws Exception {
+    try (var federation = new TaskFederation(directory, "patient", List.of(8), 1)) {
+      Map<String, String> expectedErrors =
+          Map.of(
+              "code_systems.WARD = 'icd10'", "delete that column from records.code_systems",
+              "evaluation.held_out_fraction = 0.3", "held_out_fraction = 0.1");
+      for (var entry : expectedErrors.entrySet()) {
+        Path file = federation.writeTask("next", 2, READMISSION + ", " + entry.getKey());
+
+        CommandResult result = federation.runAsOperator("task", "add", file, "--from=main");
+
+        assertThat(result.status()).isEqualTo(2);
+        assertThat(result.err()).contains(entry.getValue());
+      }
+      Path coded = federation.writeTask("coded", 2, READMISSION + ", code_systems.ward = 'icd10'");
+      federation.requireSuccess("task", "add", coded);
+      Path plain = federation.writeTask("plain", 2, READMISSION);
+      assertThat(federation.runAsOperator("task", "add", plain, "--from=coded").err())
+          .contains("set records.code_systems.\"ward\" = \"icd10\"");
+    }
+  }
 
   @Test
   void sixTasksShareOneCapThroughFailovers(@TempDir Path directory) throws Exception {
