@@ -26,6 +26,8 @@ public enum CodeSystem {
   private static final Pattern ICD9_CODE = Pattern.compile("(\\d{1,3})(?:\\.(\\d{1,2}))?");
   private static final Pattern NDC_SEGMENTS =
       Pattern.compile("(\\d{1,5})-(\\d{1,4})(?:-(\\d{1,2}))?");
+  private static final Pattern AMBIGUOUS_NDC_PREFIX =
+      Pattern.compile("\\d{4}|\\d{5}-(?:\\d{3}|\\d{4}-\\d)");
   private static final Pattern NDC_WITH_TEN_DIGITS = Pattern.compile("\\d{10}");
 
   /** Parses a name. Case, spaces, hyphens and underscores are ignored. */
@@ -60,6 +62,38 @@ public enum CodeSystem {
       case ICD10 -> code.replace(".", "");
       case NDC -> normalizeNdc(code);
     };
+  }
+
+  /**
+   * Returns the start of the canonical spellings of the codes that start with {@code prefix}. Only
+   * a segment that a period or a hyphen ends is complete, and gets its leading zeros.
+   */
+  String normalizePrefix(String prefix) {
+    return switch (this) {
+      case TEXT -> prefix;
+      case INTEGER -> prefix.replaceFirst("^0+(?=\\d)", "");
+      case ICD9 -> padSegments(prefix.replace("-", ""), "\\.", 3);
+      case ICD9_PROCEDURE -> padSegments(prefix.replace("-", ""), "\\.", 2);
+      case ICD10 -> prefix.replaceAll("[.-]", "");
+      case NDC -> padSegments(prefix, "-", 5, 4);
+    };
+  }
+
+  /**
+   * Returns whether the last segment of {@code prefix} may be complete without its leading zero.
+   */
+  boolean isAmbiguousPrefix(String prefix) {
+    return this == NDC && AMBIGUOUS_NDC_PREFIX.matcher(prefix).matches();
+  }
+
+  private static String padSegments(String prefix, String separator, int... lengths) {
+    String[] segments = prefix.split(separator, -1);
+    for (int index = 0; index < Math.min(lengths.length, segments.length - 1); index++) {
+      if (segments[index].matches("\\d+")) {
+        segments[index] = padWithZeros(segments[index], lengths[index]);
+      }
+    }
+    return String.join("", segments);
   }
 
   /** Restores the leading zeros of the category, which has {@code categoryLength} digits. */

@@ -16,13 +16,16 @@ public record CsvRow(
     List<String> featureCells,
     IntFunction<String> rawCells,
     List<String> extraCells) {
-  /** Returns an extra cell as a category of the latest encoding; empty if it is missing. */
-  public String normalizeExtraCell(int index, CodeSystem system) {
+  /** Returns an extra cell's category, or its distinct codes; one empty text if it is missing. */
+  public List<String> listExtraValues(int index, CodeSystem system, boolean isList) {
+    CellEncoding encoding = CellEncoding.create(RecordSchema.LATEST_ENCODING, system);
+    String cell = extraCells.get(index);
     try {
-      return CellEncoding.create(RecordSchema.LATEST_ENCODING, system)
-          .normalizeCategory(extraCells.get(index));
+      List<String> values =
+          isList ? encoding.splitCodes(cell) : List.of(encoding.normalizeCategory(cell));
+      return values.isEmpty() ? List.of("") : values.stream().distinct().toList();
     } catch (InvalidCellException _) {
-      return "";
+      return List.of("");
     }
   }
 }

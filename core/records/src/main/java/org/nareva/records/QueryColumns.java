@@ -10,8 +10,8 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.nareva.records.RecordTable.Column;
 
@@ -24,6 +24,7 @@ public final class QueryColumns {
   private final Map<String, Column> columnsByName = new LinkedHashMap<>();
   private final Map<String, CodeSystem> systemsByName = new LinkedHashMap<>();
   private final List<String> listNames;
+  private final List<String> problems = new ArrayList<>();
 
   /** {@code codeLists} are the columns that have any number of codes in a cell. */
   public QueryColumns(Map<String, CodeSystem> codeSystems, List<String> codeLists) {
@@ -32,20 +33,59 @@ public final class QueryColumns {
     listNames = codeLists.stream().map(CellText::normalizeColumnName).toList();
   }
 
-  /** The reader returns NaN for a missing value. */
+  /** The inclusive bounds of a cell's number. Both are NaN for a missing value. */
+  public record NumberBounds(double lower, double upper) {}
+
+  /** A reader of the patterns that a row matches. */
+  public record CategoryReader(CategoryMatcher matcher, int columnIndex) {
+    /** Returns {@link CategoryMatcher#findIndices}. */
+    public List<Integer> findIndices(String[] cells) {
+      return matcher.findIndices(cells[columnIndex]);
+    }
+  }
+
+  /** The reader returns the limit for a cell such as {@code <0.01}, and NaN for a missing value. */
   public ToDoubleFunction<String[]> createNumberReader(String column) {
     int index = addColumn(column, ColumnType.NUMBER);
     return cells ->
         cells[index].isEmpty() ? Double.NaN : NumberColumns.parseCanonical(cells[index]);
   }
 
-  /** The reader returns {@link CategoryMatcher#findIndex}. */
-  public ToIntFunction<String[]> createCategoryReader(String column, List<String> patterns) {
+  /** A value below a positive limit, such as {@code <0.01}, is taken to be at least 0. */
+  public Function<String[], NumberBounds> createBoundsReader(String column) {
+    int index = addColumn(column, ColumnType.NUMBER);
+    ToDoubleFunction<String[]> reader = createNumberReader(column);
+    return cells -> {
+      double number = reader.applyAsDouble(cells);
+      return switch (NumberColumns.getComparator(cells[index])) {
+        case "<" ->
+            new NumberBounds(number > 0 ? 0 : Double.NEGATIVE_INFINITY, Math.nextDown(number));
+        case ">" -> new NumberBounds(Math.nextUp(number), Double.POSITIVE_INFINITY);
+        default -> new NumberBounds(number, number);
+      };
+    };
+  }
+
+  public CategoryReader createCategoryReader(String column, List<String> patterns) {
     String name = CellText.normalizeColumnName(column);
     boolean isList = listNames.contains(name);
     int index = addColumn(column, isList ? ColumnType.CODE_LIST : ColumnType.CATEGORY);
     var matcher = new CategoryMatcher(patterns, systemsByName.get(name), isList);
-    return cells -> matcher.findIndex(cells[index]);
+    matcher.findInvalidPattern().ifPresent(problem -> addProblem(column, problem));
+    return new CategoryReader(matcher, index);
+  }
+
+  /** Records why a new query must be refused. A stored one remains valid. */
+  public void addProblem(String column, String problem) {
+    problems.add("column \"%s\": %s".formatted(column, problem));
+  }
+
+  public List<String> listProblems() {
+    return List.copyOf(problems);
+  }
+
+  public boolean hasNumbers() {
+    return columnsByName.values().stream().anyMatch(column -> column.type() == ColumnType.NUMBER);
   }
 
   public List<String> listNames() {

@@ -3,6 +3,7 @@ package org.nareva.records;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -180,17 +181,33 @@ public record RecordSchema(
             .ifPresent(system -> systems.put(CellText.normalizeColumnName(column), system));
       }
     }
-    return new RecordSchema(
-        label,
-        positiveValues,
-        negativeValues,
-        mergeColumns(models, RecordSchema::categorical),
-        mergeColumns(models, RecordSchema::numeric),
-        mergeColumns(models, RecordSchema::codeLists),
-        systems,
-        encoding,
-        patientId,
-        settings);
+    // A subgroup's column stays a list even if no model reads it.
+    List<String> lists = new ArrayList<>(mergeColumns(models, RecordSchema::codeLists));
+    List<String> features = mergeColumns(models, RecordSchema::listFeatureColumns);
+    settings.subgroups().keySet().stream()
+        .filter(
+            column ->
+                isCodeList(column) && findUnlistedColumn(List.of(column), features).isPresent())
+        .forEach(lists::add);
+    var selected =
+        new RecordSchema(
+            label,
+            positiveValues,
+            negativeValues,
+            mergeColumns(models, RecordSchema::categorical),
+            mergeColumns(models, RecordSchema::numeric),
+            lists,
+            systems,
+            encoding,
+            patientId,
+            settings);
+    var matcher = new SubgroupMatcher(selected);
+    matcher.requireValidPatterns();
+    int overlapCount = matcher.countOverlaps();
+    return overlapCount == 0
+        ? selected
+        : selected.withEvaluation(
+            new EvaluationSettings(settings.heldOutFraction(), settings.subgroups(), overlapCount));
   }
 
   private static List<String> mergeColumns(
@@ -272,6 +289,10 @@ public record RecordSchema(
     return numeric.stream()
         .map(column -> EncodedRecord.computeIndex(RowEncoder.hashColumn(column), dimension))
         .toList();
+  }
+
+  public boolean isCodeList(String column) {
+    return findUnlistedColumn(List.of(column), codeLists).isEmpty();
   }
 
   public Optional<CodeSystem> findCodeSystem(String column) {

@@ -77,6 +77,33 @@ class HeldOutTableTest {
     assertThat(importTable("id,died\n", settings).getRowCount()).isZero();
   }
 
+  @Test
+  void rowIsInTheSubgroupOfEachOfItsCodes() throws IOException {
+    RecordSchema federation =
+        RecordSchema.fromJson(
+            "died",
+            null,
+            null,
+            null,
+            null,
+            List.of("dx"),
+            Map.of("dx", CodeSystem.ICD10),
+            5,
+            "id",
+            null);
+    RecordSchema schema =
+        federation.selectFeatures(
+            List.of(), new EvaluationSettings(1, Map.of("dx", List.of("E11.9", "I50*"))));
+    String text = "id,died,dx\n7,1,E119 I50.1\n7,1,I509\n7,1,J44\n";
+    List<Integer> groups = new ArrayList<>();
+
+    new HeldOutTable(importText(text, new Target.Evaluation(schema, "id")), schema)
+        .forEachPatient(row -> groups.add(row.groups()), () -> {});
+
+    assertThat(groups).containsExactly(0b111, 0b101, 0b001);
+    assertThat(schema.evaluation().countSubgroupsPerRecord()).isEqualTo(2);
+  }
+
   private HeldOutTable importTable(String text, EvaluationSettings settings) throws IOException {
     RecordSchema schema = createSchema(settings);
     return new HeldOutTable(importText(text, new Target.Evaluation(schema, "id")), schema);

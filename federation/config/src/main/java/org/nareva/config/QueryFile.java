@@ -37,16 +37,25 @@ public record QueryFile(Settings settings, JsonNode parameters) {
     ObjectNode parameters = TomlTable.read(file, QueryFile::readKeys);
     try {
       var _ = TaskKind.STATISTICS.parseAnalysis(settings, parameters);
+      RecordSchema schema = shared.records();
+      if (schema != null) {
+        ObjectNode systems = Mappers.JSON.valueToTree(schema.codeSystems());
+        parameters.set(
+            "code_systems", systems.setAll(parameters.withObjectProperty("code_systems")));
+        parameters.putIfAbsent("code_lists", Mappers.JSON.valueToTree(schema.codeLists()));
+      }
+      return new QueryFile(
+          settings, CohortQuery.prepareRequest(parameters, shared.unit() == PrivacyUnit.PATIENT));
     } catch (IllegalArgumentException e) {
       throw new ConfigException(file + ": " + e.getMessage(), e);
     }
-    RecordSchema schema = shared.records();
-    if (schema != null) {
-      ObjectNode systems = Mappers.JSON.valueToTree(schema.codeSystems());
-      parameters.set("code_systems", systems.setAll(parameters.withObjectProperty("code_systems")));
-      parameters.putIfAbsent("code_lists", Mappers.JSON.valueToTree(schema.codeLists()));
-    }
-    return new QueryFile(settings, parameters);
+  }
+
+  public boolean readsNumbers() {
+    return CohortQuery.parse(parameters, settings.unit() == PrivacyUnit.PATIENT)
+        .createReader()
+        .columns()
+        .hasNumbers();
   }
 
   private static ObjectNode readKeys(TomlTable root) {

@@ -68,6 +68,7 @@ final class EvaluateCommand extends ScoringCommand {
     List<String> columns = subgroupColumns.stream().distinct().toList();
     List<CodeSystem> systems =
         columns.stream().map(name -> schema.findCodeSystem(name).orElse(CodeSystem.TEXT)).toList();
+    List<Boolean> listColumns = columns.stream().map(schema::isCodeList).toList();
     Table<String, String, Evaluation> subgroups = TreeBasedTable.create();
     CsvSummary summary =
         openRecords(schema)
@@ -77,11 +78,12 @@ final class EvaluateCommand extends ScoringCommand {
                   evaluation.addRecord(row.record());
                   for (int index = 0; index < columns.size(); index++) {
                     Map<String, Evaluation> byValue = subgroups.row(columns.get(index));
-                    byValue
-                        .computeIfAbsent(
-                            row.normalizeExtraCell(index, systems.get(index)),
-                            _ -> new Evaluation(weights))
-                        .addRecord(row.record());
+                    for (String value :
+                        row.listExtraValues(index, systems.get(index), listColumns.get(index))) {
+                      byValue
+                          .computeIfAbsent(value, _ -> new Evaluation(weights))
+                          .addRecord(row.record());
+                    }
                     if (byValue.size() > MAX_SUBGROUP_COUNT) {
                       throw new IllegalArgumentException(
                           "--by %s has more than %d values"

@@ -94,7 +94,7 @@ final class FinetuneCommand extends ScoringCommand {
       source.readRows(
           List.of(column),
           row -> {
-            String id = row.normalizeExtraCell(0, CodeSystem.INTEGER);
+            String id = row.listExtraValues(0, CodeSystem.INTEGER, /* isList= */ false).getFirst();
             if (!id.isEmpty()) {
               lineBuilder.add(row.record().getPosition());
               idHashBuilder.add(id.hashCode());

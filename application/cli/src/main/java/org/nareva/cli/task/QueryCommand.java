@@ -32,6 +32,12 @@ public final class QueryCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     NodeConfig operator = client.loadOperatorConfig();
     QueryFile file = QueryFile.load(path, operator.getRoster(), options.getShare(DEFAULT_SHARE));
+    if (file.readsNumbers()) {
+      spec.commandLine()
+          .getErr()
+          .println(
+              "A number such as >60 or 90+ is missing for a range or a bin that may not contain it, and counts as its limit in a mean or a quantile.");
+    }
     return new OneRoundTask(spec, client, options)
         .run(
             operator,

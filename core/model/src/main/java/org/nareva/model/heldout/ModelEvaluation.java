@@ -48,7 +48,7 @@ public final class ModelEvaluation implements Analysis {
     layout =
         new ScoreLayout(
             settings.listGroupNames().size(),
-            settings.subgroups().size(),
+            settings.countSubgroupsPerRecord(),
             /* isPaired= */ request.models().size() == 2,
             request.recordLimit(),
             request.outcomeRate());

@@ -8,7 +8,7 @@ package org.nareva.model.heldout;
  * records | pairs | omitted records | distances | mean of the models' histograms | half their difference
  * </pre>
  *
- * @param columnCount the number of subgroup columns. A record is in one group of each at most.
+ * @param columnCount the most subgroups that one record is in
  * @param recordLimit a patient has full weight with this many equal records of the rarer label
  * @param outcomeRate the expected one. It divides the noise between the labels, and biases nothing.
  */

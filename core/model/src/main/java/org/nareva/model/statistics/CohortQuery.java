@@ -10,9 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.analysis.Analysis;
 import org.nareva.model.analysis.NoisedTotal;
@@ -30,8 +31,9 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The statistics of a cohort, by group. The vector has each group's counters in turn. A row adds to
- * one group only, and each statistic has an equal part of its squared norm of at most 1.
+ * The statistics of a cohort, by group. The vector has each group's counters in turn. Each
+ * statistic has an equal part of a row's squared norm of at most 1, so one whose row can add to
+ * several bins or groups is scaled down by the root of their number.
  */
 public final class CohortQuery implements Analysis {
   /** A shorter release would spread a large site's sum less, and need a coarser, noisier grid. */
@@ -50,14 +52,20 @@ public final class CohortQuery implements Analysis {
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .build();
 
-  /** The keys of a query's file. */
+  /**
+   * The keys of a query's file.
+   *
+   * @param overlappingBins set by {@link #prepareRequest}. Without it, a row is in its first bin
+   *     only, on which the results of queries from release 0.5 depend.
+   */
   record Parameters(
       @Nullable Integer maxRecords,
       @JsonSetter(nulls = Nulls.AS_EMPTY) List<Condition> where,
       @Nullable Partition groupBy,
       @JsonSetter(nulls = Nulls.AS_EMPTY) List<Statistic> statistics,
       @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, CodeSystem> codeSystems,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> codeLists) {}
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> codeLists,
+      @Nullable Boolean overlappingBins) {}
 
   /** A query's reader of rows. Not thread-safe. */
   public record Reader(QueryColumns columns, BiPredicate<String[], EncodedRecord> encoder) {}
@@ -68,6 +76,10 @@ public final class CohortQuery implements Analysis {
   private final List<String> groups;
   private final int groupLength;
   private final List<String> columns;
+  private final int groupMatchCount;
+
+  /** By statistic: the most bins of one group that a row adds to. */
+  private final int[] matchCounts;
 
   private CohortQuery(Parameters parameters, boolean isByPatient) {
     this.parameters = parameters;
@@ -92,6 +104,12 @@ public final class CohortQuery implements Analysis {
         rowCount <= MAX_ROW_COUNT && (long) groups.size() * groupLength <= DIMENSION,
         "the limits are %s results and %s counters; use fewer groups or bins, or a larger step"
             .formatted(MAX_ROW_COUNT, DIMENSION));
+    boolean overlaps = Boolean.TRUE.equals(parameters.overlappingBins());
+    QueryColumns table = createColumns();
+    groupMatchCount =
+        overlaps && parameters.groupBy() != null ? parameters.groupBy().countMaxMatches(table) : 1;
+    matchCounts =
+        statistics.stream().mapToInt(each -> overlaps ? each.countMaxMatches(table) : 1).toArray();
     columns = createReader().columns().listNames();
     // A site finds the header and the separator by the columns.
     require(
@@ -118,6 +136,24 @@ public final class CohortQuery implements Analysis {
               .collect(Collectors.joining());
       throw new IllegalArgumentException(key.replaceFirst("^\\.", "") + ": " + describeError(e), e);
     }
+  }
+
+  /**
+   * Returns the parameters of a new query's task.
+   *
+   * @throws IllegalArgumentException as {@link #parse}, and for a value that would not select the
+   *     rows that it names
+   */
+  public static ObjectNode prepareRequest(ObjectNode parameters, boolean isByPatient) {
+    ObjectNode overlapping = parameters.deepCopy().put("overlapping_bins", true);
+    CohortQuery query = parse(overlapping, isByPatient);
+    List<String> problems = query.createReader().columns().listProblems();
+    require(problems.isEmpty(), String.join("; ", problems));
+    // Any other query keeps its text, and so the id of its stored result.
+    return query.groupMatchCount > 1
+            || Arrays.stream(query.matchCounts).anyMatch(count -> count > 1)
+        ? overlapping
+        : parameters;
   }
 
   private static boolean containsNull(JsonNode node) {
@@ -147,15 +183,24 @@ public final class CohortQuery implements Analysis {
 
   /** A record's feature i + 1 is coordinate i. The encoder returns false outside the cohort. */
   public Reader createReader() {
-    var table = new QueryColumns(parameters.codeSystems(), parameters.codeLists());
+    QueryColumns table = createColumns();
     Predicate<String[]> cohort =
         parameters.where().stream()
             .map(condition -> condition.createTest(table))
             .reduce(_ -> true, Predicate::and);
-    ToIntFunction<String[]> group =
-        parameters.groupBy() == null ? _ -> 0 : parameters.groupBy().createReader(table);
+    Function<String[], List<Integer>> groupReader =
+        parameters.groupBy() == null
+            ? _ -> List.of(0)
+            : parameters.groupBy().createReader(table, groupMatchCount);
     List<Statistic.Encoder> encoders =
-        parameters.statistics().stream().map(each -> each.createEncoder(table)).toList();
+        IntStream.range(0, matchCounts.length)
+            .mapToObj(
+                position ->
+                    parameters
+                        .statistics()
+                        .get(position)
+                        .createEncoder(table, matchCounts[position]))
+            .toList();
     int[] lengths = parameters.statistics().stream().mapToInt(Statistic::countCounters).toArray();
     return new Reader(
         table,
@@ -163,18 +208,31 @@ public final class CohortQuery implements Analysis {
           if (!cohort.test(cells)) {
             return false;
           }
-          int nextIndex = 1 + groupLength * group.applyAsInt(cells);
-          for (int position = 0; position < lengths.length; position++) {
-            int start = nextIndex;
-            encoders
-                .get(position)
-                .encodeRow(
-                    cells,
-                    (index, value) -> record.addIndexedFeature(start + index, (float) value));
-            nextIndex += lengths[position];
+          for (int group : groupReader.apply(cells)) {
+            int nextIndex = 1 + groupLength * group;
+            for (int position = 0; position < lengths.length; position++) {
+              int start = nextIndex;
+              double scale = getScale(position);
+              encoders
+                  .get(position)
+                  .encodeRow(
+                      cells,
+                      (index, value) ->
+                          record.addIndexedFeature(start + index, (float) (value / scale)));
+              nextIndex += lengths[position];
+            }
           }
           return true;
         });
+  }
+
+  private QueryColumns createColumns() {
+    return new QueryColumns(parameters.codeSystems(), parameters.codeLists());
+  }
+
+  /** Returns the divisor of the counters of the statistic at {@code position}. */
+  private double getScale(int position) {
+    return Math.sqrt((double) groupMatchCount * matchCounts[position]);
   }
 
   /** Returns the count that one clip norm stands for. */
@@ -198,10 +256,11 @@ public final class CohortQuery implements Analysis {
     List<String> header = new ArrayList<>(List.of("STATISTIC"));
     FORECAST_SIZES.forEach(size -> header.add("GROUP OF " + size));
     rows.add(header);
-    for (Statistic statistic : parameters.statistics()) {
+    for (int position = 0; position < matchCounts.length; position++) {
+      Statistic statistic = parameters.statistics().get(position);
+      double countDeviation = deviation * getCountsPerNorm() * getScale(position);
       List<String> row = new ArrayList<>(List.of(statistic.formatName()));
-      FORECAST_SIZES.forEach(
-          size -> row.add(statistic.forecastMargin(deviation * getCountsPerNorm(), size)));
+      FORECAST_SIZES.forEach(size -> row.add(statistic.forecastMargin(countDeviation, size)));
       rows.add(row);
     }
     return rows;
@@ -215,14 +274,17 @@ public final class CohortQuery implements Analysis {
         Arrays.stream(total.values()).map(each -> each * getCountsPerNorm()).toArray();
     double deviation = total.deviation() * getCountsPerNorm();
     int offset = 0;
-    for (Statistic statistic : parameters.statistics()) {
+    for (int position = 0; position < matchCounts.length; position++) {
+      Statistic statistic = parameters.statistics().get(position);
+      double scale = getScale(position);
       List<String> labels = statistic.listLabels();
       int length = statistic.countCounters();
       for (int group = 0; group < groups.size(); group++) {
         int start = group * groupLength + offset;
         List<Interval> intervals =
             statistic.estimateIntervals(
-                Arrays.copyOfRange(counts, start, start + length), deviation);
+                Arrays.stream(counts, start, start + length).map(count -> count * scale).toArray(),
+                deviation * scale);
         for (int index = 0; index < labels.size(); index++) {
           rows.addObject()
               .put("statistic", labels.get(index))
@@ -235,6 +297,11 @@ public final class CohortQuery implements Analysis {
       offset += length;
     }
     listNotes().forEach(result.putArray("notes")::add);
+    if (Boolean.TRUE.equals(parameters.overlappingBins())) {
+      result
+          .withArrayProperty("notes")
+          .add("A record counts in every bin and group that it matches.");
+    }
     return result;
   }
 

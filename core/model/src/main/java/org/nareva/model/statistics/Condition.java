@@ -6,14 +6,15 @@ import static org.nareva.model.statistics.Checks.require;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.ToDoubleFunction;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.nareva.records.QueryColumns;
+import org.nareva.records.QueryColumns.NumberBounds;
 
 /**
- * A test of one cell: against listed {@code values}, or an inclusive range. A missing value fails.
+ * A test of one cell: against listed {@code values}, or an inclusive range. A missing value fails
+ * unless it is listed, and so does a number such as &gt;60 that may be outside the range.
  *
  * @param exclude inverts the result
  */
@@ -37,17 +38,17 @@ record Condition(
   Predicate<String[]> createTest(QueryColumns columns) {
     Predicate<String[]> test;
     if (values != null) {
-      ToIntFunction<String[]> reader = columns.createCategoryReader(column, values);
+      QueryColumns.CategoryReader reader = columns.createCategoryReader(column, values);
       int valueCount = values.size();
-      test = cells -> reader.applyAsInt(cells) < valueCount;
+      test = cells -> reader.findIndices(cells).getFirst() < valueCount;
     } else {
-      ToDoubleFunction<String[]> reader = columns.createNumberReader(column);
+      Function<String[], NumberBounds> reader = columns.createBoundsReader(column);
       double lower = Objects.requireNonNullElse(min, Double.NEGATIVE_INFINITY);
       double upper = Objects.requireNonNullElse(max, Double.POSITIVE_INFINITY);
       test =
           cells -> {
-            double number = reader.applyAsDouble(cells);
-            return number >= lower && number <= upper;
+            NumberBounds bounds = reader.apply(cells);
+            return bounds.lower() >= lower && bounds.upper() <= upper;
           };
     }
     return Boolean.TRUE.equals(exclude) ? test.negate() : test;

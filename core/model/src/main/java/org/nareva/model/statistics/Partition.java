@@ -9,14 +9,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.ToDoubleFunction;
-import java.util.function.ToIntFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nareva.records.QueryColumns;
+import org.nareva.records.QueryColumns.NumberBounds;
 
 /**
- * Assigns each row to exactly one bin: a listed value or any other, or an interval between
- * ascending edges. The last bin has the missing values. No bin's existence depends on a record.
+ * Assigns each row to its bins: each listed value that it matches or else the other values, or one
+ * interval between ascending edges. The last bin has the missing values. No bin's existence depends
+ * on a record.
  */
 record Partition(
     @JsonProperty(required = true) String column,
@@ -56,19 +57,45 @@ record Partition(
     return bins;
   }
 
-  /** The reader returns an index into {@link #listBins}. */
-  ToIntFunction<String[]> createReader(QueryColumns columns) {
+  /** Returns the most bins that one row can match. */
+  int countMaxMatches(QueryColumns columns) {
+    return values == null
+        ? 1
+        : columns.createCategoryReader(column, values).matcher().countMaxMatches();
+  }
+
+  /** The reader returns the first {@code maxCount} of a row's indices into {@link #listBins}. */
+  Function<String[], List<Integer>> createReader(QueryColumns columns, int maxCount) {
     if (edges == null) {
-      return columns.createCategoryReader(column, Objects.requireNonNull(values));
+      var reader = columns.createCategoryReader(column, Objects.requireNonNull(values));
+      reader
+          .matcher()
+          .findMissingValue()
+          .ifPresent(
+              value ->
+                  columns.addProblem(
+                      column,
+                      "\"%s\" is a missing value, which has its own bin; omit it"
+                          .formatted(value)));
+      return cells -> {
+        List<Integer> indices = reader.findIndices(cells);
+        return indices.subList(0, Math.min(maxCount, indices.size()));
+      };
     }
-    ToDoubleFunction<String[]> reader = columns.createNumberReader(column);
+    Function<String[], NumberBounds> reader = columns.createBoundsReader(column);
     // Adding 0.0 turns -0.0 into 0.0, which binarySearch would distinguish.
-    double[] bounds = edges.stream().mapToDouble(edge -> edge + 0.0).toArray();
+    double[] limits = edges.stream().mapToDouble(edge -> edge + 0.0).toArray();
     return cells -> {
-      double number = reader.applyAsDouble(cells);
-      return Double.isNaN(number)
-          ? bounds.length + 1
-          : Math.abs(Arrays.binarySearch(bounds, number + 0.0) + 1);
+      NumberBounds bounds = reader.apply(cells);
+      int index = findInterval(limits, bounds.lower());
+      // A number such as >60 is in no known bin if an edge is above 60.
+      boolean isKnown =
+          !Double.isNaN(bounds.lower()) && index == findInterval(limits, bounds.upper());
+      return List.of(isKnown ? index : limits.length + 1);
     };
+  }
+
+  private static int findInterval(double[] limits, double number) {
+    return Math.abs(Arrays.binarySearch(limits, number + 0.0) + 1);
   }
 }

@@ -76,7 +76,7 @@ record Quantiles(String column, double min, double max, double step, List<Double
   }
 
   @Override
-  public Encoder createEncoder(QueryColumns columns) {
+  public Encoder createEncoder(QueryColumns columns, int maxMatchCount) {
     ToDoubleFunction<String[]> reader = columns.createNumberReader(column);
     int lastIndex = countCounters() - 1;
     return (cells, counters) -> {

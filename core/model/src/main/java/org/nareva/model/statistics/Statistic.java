@@ -9,14 +9,17 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
-import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.records.QueryColumns;
 
-/** One statistic of one group. A row adds a total of at most 1 to its counters. */
+/**
+ * One statistic of one group. A row adds at most {@link #countMaxMatches} to its counters' squared
+ * norm.
+ */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
   @JsonSubTypes.Type(value = Statistic.Count.class, name = "count"),
@@ -39,7 +42,13 @@ interface Statistic {
   /** Returns the name of each result. */
   List<String> listLabels();
 
-  Encoder createEncoder(QueryColumns columns);
+  /** Returns the most bins that one row can be in. */
+  default int countMaxMatches(QueryColumns columns) {
+    return 1;
+  }
+
+  /** The encoder adds a row to at most {@code maxMatchCount} bins. */
+  Encoder createEncoder(QueryColumns columns, int maxMatchCount);
 
   /** Returns one interval for each label. {@code deviation} is that of each counter's noise. */
   List<Interval> estimateIntervals(double[] counters, double deviation);
@@ -72,7 +81,7 @@ interface Statistic {
     }
 
     @Override
-    public Encoder createEncoder(QueryColumns columns) {
+    public Encoder createEncoder(QueryColumns columns, int maxMatchCount) {
       return (_, counters) -> counters.addValue(0, 1);
     }
 
@@ -113,7 +122,7 @@ interface Statistic {
     }
 
     @Override
-    public Encoder createEncoder(QueryColumns columns) {
+    public Encoder createEncoder(QueryColumns columns, int maxMatchCount) {
       ToDoubleFunction<String[]> reader = columns.createNumberReader(column);
       return (cells, counters) -> {
         double number = reader.applyAsDouble(cells);
@@ -168,7 +177,7 @@ interface Statistic {
     }
 
     @Override
-    public Encoder createEncoder(QueryColumns columns) {
+    public Encoder createEncoder(QueryColumns columns, int maxMatchCount) {
       Predicate<String[]> test = toCondition().createTest(columns);
       return (cells, counters) -> counters.addValue(test.test(cells) ? 1 : 0, 1);
     }
@@ -214,9 +223,14 @@ interface Statistic {
     }
 
     @Override
-    public Encoder createEncoder(QueryColumns columns) {
-      ToIntFunction<String[]> reader = toPartition().createReader(columns);
-      return (cells, counters) -> counters.addValue(reader.applyAsInt(cells), 1);
+    public Encoder createEncoder(QueryColumns columns, int maxMatchCount) {
+      Function<String[], List<Integer>> reader = toPartition().createReader(columns, maxMatchCount);
+      return (cells, counters) -> reader.apply(cells).forEach(index -> counters.addValue(index, 1));
+    }
+
+    @Override
+    public int countMaxMatches(QueryColumns columns) {
+      return toPartition().countMaxMatches(columns);
     }
 
     @Override

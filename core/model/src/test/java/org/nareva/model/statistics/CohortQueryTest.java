@@ -22,12 +22,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.model.analysis.NoisedTotal;
 import org.nareva.records.Declaration;
+import org.nareva.records.EncodedRecord;
 import org.nareva.records.ReadMode;
 import org.nareva.records.RecordsInput;
 import org.nareva.records.Snapshot;
 import org.nareva.records.TableImport;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 class CohortQueryTest {
   private static final List<String> ROWS =
@@ -85,6 +87,10 @@ class CohortQueryTest {
       value = {
         "{'column': 'Codes', 'values': '038.9'} | 2",
         "{'column': 'codes', 'values': ['38*']} | 1",
+        "{'column': 'codes', 'values': ['38.9*']} | 2",
+        "{'column': 'codes', 'values': ['38.*']} | 2",
+        "{'column': 'sex', 'values': ['?', 'X']} | 2",
+        "{'column': 'codes', 'values': 'NA', 'exclude': true} | 5",
         "{'column': 'codes', 'values': ['250.0*', 'e11']} | 3",
         "{'column': 'codes', 'values': '*', 'exclude': true} | 1",
         "{'column': 'age', 'min': 50, 'max': 70} | 2",
@@ -101,6 +107,116 @@ class CohortQueryTest {
 
     assertThat(computeEstimates(keys, true)).containsEntry("count", expectedCount);
     assertThat(computeEstimates(keys, false)).containsEntry("count", expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ndc, 0002-8215*, 0002-8215-01, 0002-7510-01",
+    "ndc, 0002-*, 00002821501, 00020-1234-01",
+    "ndc, 50090-123-*, 50090-0123-01, 50090-1230-01",
+    "icd9_procedure, 0.6*, 0066, 06.6",
+    "icd9, V4.*, V4.5, 4.5",
+    "icd10, E11.-*, E119, E12.9",
+    "integer, 007*, 71, 17"
+  })
+  void prefixIsSpelledLikeItsCodes(String system, String prefix, String code, String otherCode)
+      throws IOException {
+    String keys =
+        "'code_systems': {'codes': '%s'}, 'statistics': {'type': 'count'}, 'where': {'column': 'codes', 'values': '%s'}"
+            .formatted(system, prefix);
+
+    assertThat(
+            computeEstimates(
+                keys, true, List.of("1,F,1," + code, "2,F,1," + code, "3,F,1," + otherCode)))
+        .containsEntry("count", 2.0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"codes, E11 I50.1, I50*", "other, E11.9, E11.9"})
+  void rowCountsInEveryBinAndGroupThatItMatches(String lists, String cell, String second)
+      throws IOException {
+    String partition = "'column': 'codes', 'values': ['E11*', '%s']".formatted(second);
+    String keys =
+        "'code_lists': '%s', 'group_by': {%s}, 'statistics': [{'type': 'count'}, {'type': 'histogram', %s}]"
+            .formatted(lists, partition, partition);
+    List<String> rows = List.of("1,F,1," + cell, "2,F,1,E11", "3,F,1,J44");
+
+    Map<String, Double> estimates = computeEstimates(keys, true, rows);
+
+    Map.of(
+            "count: codes = E11*",
+            2.0,
+            "count: codes = " + second,
+            1.0,
+            "count: codes other",
+            1.0,
+            "count with codes = E11*: codes = E11*",
+            2.0,
+            "count with codes = %1$s: codes = %1$s".formatted(second),
+            1.0)
+        .forEach(
+            (name, count) ->
+                assertThat(estimates.get(name)).as(name).isCloseTo(count, within(1e-5)));
+    // A stored query's result is derived again from its total.
+    assertThat(Arrays.stream(computeSum(parseQuery(keys, true), rows)).sum())
+        .isCloseTo(3 * Math.sqrt(2), within(1e-5));
+  }
+
+  @Test
+  void rowInEveryBinAndGroupHasNormOneWithoutClipping() {
+    String partition = "'column': 'codes', 'values': ['1', '2*', '21']";
+    CohortQuery query =
+        prepareQuery(
+            "'code_lists': 'codes', 'group_by': {%1$s}, 'statistics': {'type': 'histogram', %1$s}"
+                .formatted(partition),
+            true);
+    var record = new EncodedRecord(0);
+
+    assertThat(query.createReader().encoder().test(new String[] {"1 21"}, record)).isTrue();
+
+    assertThat(
+            IntStream.range(0, record.getFeatureCount())
+                .mapToDouble(index -> Math.pow(record.getValue(index), 2))
+                .sum())
+        .isCloseTo(1, within(1e-6));
+  }
+
+  @Test
+  void limitSelectsOnlyARangeThatContainsAllItsValues() throws IOException {
+    String keys =
+        """
+        'statistics': [{'type': 'histogram', 'column': 'age', 'edges': [0, 0.01, 60]},
+          {'type': 'proportion', 'column': 'age', 'max': 60},
+          {'type': 'proportion', 'column': 'age', 'min': 60}]
+        """;
+    List<String> rows = List.of("1,F,<0.01,", "2,F,>60,", "3,F,60+,", "4,F,60,", "5,F,<5,");
+
+    assertThat(computeEstimates(keys, true, rows))
+        .containsEntry("count with 0 <= age < 0.01", 1.0)
+        .containsEntry("count with 0.01 <= age < 60", 0.0)
+        .containsEntry("count with age >= 60", 3.0)
+        .containsEntry("count with age missing", 1.0)
+        .hasEntrySatisfying(
+            "proportion with age <= 60", share -> assertThat(share).isCloseTo(0.6, within(1e-6)))
+        .hasEntrySatisfying(
+            "proportion with 60 <= age", share -> assertThat(share).isCloseTo(0.6, within(1e-6)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "?, has its own bin",
+    "0002*, is ambiguous",
+    "50090-123*, is ambiguous",
+    "1 2, several codes"
+  })
+  void newQueryIsRefusedIfAValueWouldSelectOtherRows(String value, String expected) {
+    String keys =
+        "'code_lists': 'codes', 'code_systems': {'codes': 'ndc'}, 'statistics': {'type': 'histogram', 'column': 'codes', 'values': '%s'}"
+            .formatted(value);
+
+    assertThatThrownBy(() -> computeEstimates(keys, true))
+        .hasMessageContainingAll("codes", expected);
+    assertThat(parseQuery(keys, true).getLength()).isEqualTo(3);
   }
 
   @Test
@@ -248,16 +364,28 @@ class CohortQueryTest {
   }
 
   private static CohortQuery parseQuery(String keys, boolean isByPatient) {
-    return CohortQuery.parse(
-        JsonMapper.shared().readTree("{" + keys.replace('\'', '"') + "}"), isByPatient);
+    return CohortQuery.parse(readKeys(keys), isByPatient);
+  }
+
+  private static ObjectNode readKeys(String keys) {
+    return (ObjectNode) JsonMapper.shared().readTree("{" + keys.replace('\'', '"') + "}");
+  }
+
+  private static CohortQuery prepareQuery(String keys, boolean isByPatient) {
+    return CohortQuery.parse(CohortQuery.prepareRequest(readKeys(keys), isByPatient), isByPatient);
   }
 
   private Map<String, Double> computeEstimates(String keys, boolean isByPatient)
       throws IOException {
-    CohortQuery query = parseQuery(keys, isByPatient);
+    return computeEstimates(keys, isByPatient, ROWS);
+  }
+
+  private Map<String, Double> computeEstimates(String keys, boolean isByPatient, List<String> rows)
+      throws IOException {
+    CohortQuery query = prepareQuery(keys, isByPatient);
     Map<String, Double> estimates = new LinkedHashMap<>();
     for (JsonNode row :
-        query.estimateResult(new NoisedTotal(computeSum(query, ROWS), 1e-9, 8)).get("rows")) {
+        query.estimateResult(new NoisedTotal(computeSum(query, rows), 1e-9, 8)).get("rows")) {
       String group = row.get("group").asString();
       estimates.put(
           row.get("statistic").asString() + (group.equals("all") ? "" : ": " + group),
