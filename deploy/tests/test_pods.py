@@ -190,6 +190,15 @@ def test_pods_train_drain_back_up_and_restore(cluster: Cluster) -> None:
     pods = {name: cluster.start_node(name) for name in NODES}
     command = [cluster.launcher, "site", *cluster.directory.glob("nodes/site-*")]
     cluster.cleanup.callback(cluster.start_process("sites", command).kill)
+    for name in NODES:
+        wait_until(partial(cluster.passes_probe, name, "livenessProbe"), name)
+    operator = cluster.directory / "nodes/operator"
+    wait_until(
+        lambda: "nareva reseed" in run_command(cluster.launcher, "status", operator, status=None),
+        "the request to start the federation",
+    )
+    root_key = cluster.directory / "root.key"
+    run_command(cluster.launcher, "reseed", operator, "--root-key", root_key, "--timeout=120")
     cluster.wait_for_nodes()
     cluster.wait_for_version()
 

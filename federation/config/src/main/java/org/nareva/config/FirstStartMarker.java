@@ -1,11 +1,13 @@
 package org.nareva.config;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * An empty file beside a key holder's new keys, until it first joins the other holders. It tells a
- * new federation from one that has lost every disk.
+ * An empty file beside a key holder's new keys, until its first start. It tells a new federation
+ * from one that has lost every disk.
  */
 public final class FirstStartMarker {
   private static final String FILE_NAME = "first-start";
@@ -16,9 +18,22 @@ public final class FirstStartMarker {
     ConfigFiles.createPrivate(nodeDirectory.resolve(FILE_NAME), "");
   }
 
-  /** A read-only directory keeps its marker, and the regions' records then contradict it. */
-  public static void deleteMarker(Path file) {
-    var _ = file.toFile().delete();
+  /**
+   * Deletes {@code file}, and returns whether it existed and is durably gone. A marker that remains
+   * declares nothing, since it would also be there after a loss of the holder's data.
+   */
+  public static boolean consumeMarker(Path file) {
+    try {
+      if (!Files.deleteIfExists(file)) {
+        return false;
+      }
+      try (FileChannel directory = FileChannel.open(file.toAbsolutePath().getParent())) {
+        directory.force(true);
+      }
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   public static Path getFile(Path nodeFile) {

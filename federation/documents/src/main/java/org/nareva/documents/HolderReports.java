@@ -29,7 +29,7 @@ public final class HolderReports {
   private static final String DOMAIN = "nareva.holder-report.v1";
 
   /** One of this many holders is honest. */
-  static final int MIN_TRUSTED_COUNT = Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD + 1;
+  public static final int MIN_TRUSTED_COUNT = Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD + 1;
 
   private HolderReports() {}
 
@@ -107,6 +107,10 @@ public final class HolderReports {
     return !report.getJoinNonce().isEmpty();
   }
 
+  public static List<String> listEmptyIds(Collection<HolderReport> reports) {
+    return reports.stream().filter(HolderReports::isEmpty).map(HolderReport::getHolderId).toList();
+  }
+
   /** Returns the highest epoch that 5 holders have reached, or -1 if fewer count. */
   public static long getEstablishedEpoch(Collection<HolderReport> reports) {
     return selectHighest(reports, HolderReport::getEpoch, Roster.KEY_THRESHOLD);
@@ -128,6 +132,17 @@ public final class HolderReports {
    */
   public static long getKeyRound(Collection<HolderReport> reports) {
     return Math.max(0, selectHighest(reports, HolderReport::getKeyRound, MIN_TRUSTED_COUNT));
+  }
+
+  /**
+   * Returns the last epoch in which a holder of {@code grants} was seeded. A false report counts as
+   * at most the previous epoch, so a holder that inherits it is not affected for long.
+   */
+  public static long getSeedEpoch(Collection<HolderReport> grants) {
+    long limit = getEstablishedEpoch(grants) - 1;
+    return grants.stream()
+        .mapToLong(grant -> Math.min(grant.getSeedEpoch(), limit))
+        .reduce(0, Math::max);
   }
 
   /** Returns whether 5 holders have never stored a certificate, as before the first version. */

@@ -29,9 +29,12 @@ import org.nareva.keyholder.checkpoint.WatermarkSection;
 import org.nareva.storage.DurableFiles;
 import org.nareva.transport.RosterService;
 import org.nareva.transport.RpcServer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A running key holder. It stores no secret, so closing it loses the round in progress. */
 public final class KeyHolderNode implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(KeyHolderNode.class);
   private static final Duration DRAIN_CHECK_INTERVAL = Duration.ofMillis(50);
 
   private static final Duration DISK_PROBE_INTERVAL = Duration.ofSeconds(2);
@@ -80,8 +83,14 @@ public final class KeyHolderNode implements AutoCloseable {
         List.of(new HeaderSection(), new WatermarkSection(), new RosterVotes());
     var file = new CheckpointFile(config.getDataDirectory());
     var checkpoint =
-        new HolderCheckpoint(
-            file, config::getMembership, sections, Files.exists(marker), new SecureRandom());
+        new HolderCheckpoint(file, config::getMembership, sections, new SecureRandom());
+    if (FirstStartMarker.consumeMarker(marker)) {
+      checkpoint.recordFirstStart();
+    } else if (Files.exists(marker) && !checkpoint.isReady()) {
+      LOGGER.warn(
+          "{} cannot be deleted and is ignored; a new federation then starts with 'nareva reseed'",
+          marker);
+    }
     var service = new KeyHolderService(config, state, checkpoint, listener);
     List<BindableService> services =
         List.of(
@@ -90,7 +99,7 @@ public final class KeyHolderNode implements AutoCloseable {
             new ReaderService(ReaderStore.open(config)),
             new RosterService(config.getRosters(), DurableFiles::write, () -> {}),
             WatermarkSection.createService(checkpoint),
-            new CheckpointService(checkpoint, () -> FirstStartMarker.deleteMarker(marker)));
+            new CheckpointService(checkpoint));
     return new KeyHolderNode(
         RpcServer.start(config, services, interceptors),
         service,
@@ -104,6 +113,11 @@ public final class KeyHolderNode implements AutoCloseable {
     return drain.isReady()
         && (checkpoint.isReady() || (checkpoint.isFirstStart() && startsUnderFirstRoster))
         && checkpoint.isWritable();
+  }
+
+  /** Returns whether this holder has joined the others, and so counts toward a quorum. */
+  public boolean hasCheckpoint() {
+    return checkpoint.isReady();
   }
 
   /** Issues no further key, and waits until {@link #close} would waste no release. */

@@ -92,7 +92,9 @@ class DishonestLeaderTest {
             .setClaim(claim)
             .addAllReports(Lists.transform(epoch.grants(), HolderReply::getReport))
             .build();
-    epoch = new Epoch(epoch.number() + 1, epoch.grants(), epoch.certificate());
+    epoch =
+        new Epoch(
+            epoch.number() + 1, epoch.grants(), epoch.certificate(), epoch.claim(), List.of());
 
     assertThat(callHolders(holder -> holder.claimEpoch(request)))
         .hasSize(7)
@@ -131,7 +133,9 @@ class DishonestLeaderTest {
 
     client.seedHolders(0);
     assertThat(holders.countEmpty()).isOne();
-    Checkpoint certified = Certificates.getCheckpoint(client.claimEpoch(List.of()).certificate());
+    epoch = client.claimEpoch(List.of());
+    client.joinHolders(epoch);
+    Checkpoint certified = Certificates.getCheckpoint(epoch.certificate());
     assertThat(holders.countEmpty()).isZero();
 
     federation.roster.getKeyHolders().stream()

@@ -222,6 +222,7 @@ final class RestoreSchedule {
   private void adoptCertificate(Group group) throws InterruptedException {
     group.isConfirmed = false;
     Epoch epoch = group.client.claimEpoch(List.of());
+    group.client.joinHolders(epoch);
     Checkpoint certified = Certificates.getCheckpoint(epoch.certificate());
     List<ByteString> before = Chains.listVersions(group.state);
     if (!CheckpointPolicy.containsCheckpoint(group.state, certified)) {

@@ -68,8 +68,7 @@ final class SimulatedHolders implements HolderCalls {
         new Membership(federation.roster, holder, federation.identities.get(holder.id()));
     disks.put(holder.id(), store);
     try {
-      holders.put(
-          holder.id(), new HolderCheckpoint(store, () -> membership, List.of(), false, random));
+      holders.put(holder.id(), new HolderCheckpoint(store, () -> membership, List.of(), random));
     } catch (InvalidProtocolBufferException e) {
       throw new AssertionError(e);
     }

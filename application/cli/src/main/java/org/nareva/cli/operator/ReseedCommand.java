@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -32,8 +33,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "reseed",
     description = {
-      "Continue after 3 or more key holders have lost their data.",
-      "They then start from what the other holders, the national group and the regions store. If"
+      "Continue after 3 or more key holders have lost their data, or start a new federation whose key holders have read-only node directories.",
+      "The empty holders then start from what the other holders, the national group and the regions store. If"
           + " those have lost a served version too, its number is used again. Succeeds once the"
           + " latest version is served."
     })
@@ -91,6 +92,10 @@ public final class ReseedCommand implements Callable<Integer> {
       throw new IllegalStateException(
           order.getSourceIdsCount()
               + " key holders have their data, so the others catch up without a reseed");
+    }
+    if (order.getSourceIdsCount() < HolderReports.MIN_TRUSTED_COUNT) {
+      // No source need know the last epoch. Epochs rise by far less than 1 in a second.
+      order.setMinEpoch(Instant.now().getEpochSecond());
     }
     Signed document = root.signDocument(HolderReports.RESEED_DOMAIN, order.build().toByteString());
     for (Member holder : emptyHolders) {

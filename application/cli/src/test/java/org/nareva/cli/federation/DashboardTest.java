@@ -124,7 +124,7 @@ class DashboardTest {
     ChromeDriver browser = startBrowser();
     try (var federation = createFederation(1);
         var site = new ScriptedSite(federation, DECLINING_SITE)) {
-      federation.startNodes(DECLINING_SITE, "keyholder-6");
+      federation.startNodesAndStop(List.of("keyholder-6"), DECLINING_SITE);
       browser.get(
           "http://user:" + TOKEN + "@" + federation.getHttpUri("national-0").getAuthority());
       waitForText(browser, "#health", "Training is paused");

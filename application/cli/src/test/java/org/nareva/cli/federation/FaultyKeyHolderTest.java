@@ -49,7 +49,8 @@ class FaultyKeyHolderTest {
   void siteIsIncludedWhileFiveHoldersOpenItsSharesAndIsOtherwiseSuspended() throws Exception {
     try (var federation = new InProcessFederation(directory, List.of(9, 20), 1, 3);
         var site = new ScriptedSite(federation, SITE_ID)) {
-      startOtherNodes(federation, 1, SITE_ID);
+      federation.startNodesAndStop(List.of("keyholder-0"), SITE_ID);
+      federation.resumeTraining();
 
       site.deliver(corruptShares(site.joinRound(1), 0));
       assertThat(federation.awaitResult(1).getSiteCount()).isEqualTo(29);

@@ -68,6 +68,7 @@ import org.nareva.site.SiteNode;
 import org.nareva.site.SiteProcess;
 import org.nareva.site.training.TrainerTrial;
 import org.nareva.site.training.TrainingPlan;
+import org.nareva.storage.DurableFiles;
 import org.nareva.tensors.TensorLayout;
 import org.nareva.transport.Callers;
 
@@ -178,6 +179,15 @@ final class InProcessFederation implements AutoCloseable {
     }
   }
 
+  /** Starts every node, and stops {@code serverIds} after the first start, which needs them. */
+  void startNodesAndStop(List<String> serverIds, String... excludedIds) throws Exception {
+    startNodes(excludedIds);
+    getLatestVersion();
+    for (String id : serverIds) {
+      stopNode(id);
+    }
+  }
+
   /** No version is served without them. */
   void startKeyHolders() throws IOException {
     for (Member holder : roster.getKeyHolders()) {
@@ -238,6 +248,13 @@ final class InProcessFederation implements AutoCloseable {
     RandomDelays.delayNode();
     Optional.ofNullable(rosterWatchers.remove(id)).ifPresent(RosterWatcher::close);
     nodes.remove(id).close();
+  }
+
+  /** Empties the data directories of the stopped nodes {@code ids}. */
+  void deleteData(List<String> ids) throws IOException {
+    for (String id : ids) {
+      DurableFiles.deleteRecursively(getStartedConfig(id).getDataDirectory());
+    }
   }
 
   void control(ControlRequest.Builder request) throws InterruptedException {

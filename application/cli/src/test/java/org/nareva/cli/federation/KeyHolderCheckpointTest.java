@@ -11,7 +11,6 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.nareva.config.FirstStartMarker;
 import org.nareva.config.Member;
 import org.nareva.config.RootKey;
 import org.nareva.protocol.Hashes;
@@ -47,10 +45,7 @@ class KeyHolderCheckpointTest {
     publishModel(1);
     // A version needs only 5 holders, and the others may join later.
     for (Member holder : federation.roster.getKeyHolders()) {
-      waitUntil(
-          () ->
-              Files.notExists(
-                  FirstStartMarker.getFile(federation.directory.getNodeFile(holder.id()))));
+      waitUntil(() -> federation.getKeyHolder(holder.id()).hasCheckpoint());
     }
   }
 

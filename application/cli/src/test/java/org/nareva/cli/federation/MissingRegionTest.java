@@ -45,7 +45,7 @@ class MissingRegionTest {
   @TempDir Path directory;
 
   @Test
-  void trainingNeedsNoOperatorWhileOneRegionIsDown() throws Exception {
+  void onlyTheFirstStartNeedsAnOperatorWhileOneRegionIsDown() throws Exception {
     List<Callable<Long>> scenarios =
         List.of(
             () -> trainWithoutRegion("first-start"),
@@ -90,7 +90,7 @@ class MissingRegionTest {
     try (var federation = createFederation("no-region")) {
       Path operator = federation.directory.path();
       federation.startKeyHolders();
-      for (String id : List.of(NATIONAL_ID, REGION_0, REGION_1)) {
+      for (String id : List.of(NATIONAL_ID, REGION_0, REGION_1, REGION_2)) {
         federation.startNode(id);
       }
       waitUntil(() -> fetchLatest(federation).statusCode() == 200);
@@ -98,6 +98,7 @@ class MissingRegionTest {
       assertThat(runCommand("waive", operator, "region-9").err()).contains("no region");
       federation.stopNode(REGION_0);
       federation.stopNode(REGION_1);
+      federation.stopNode(REGION_2);
 
       restartNodes(federation, NATIONAL_ID);
 
@@ -163,7 +164,16 @@ class MissingRegionTest {
   private long trainWithoutRegion(String name, String... restartedIds) throws Exception {
     try (var federation = createFederation(name)) {
       federation.startNodes(REGION_2);
-      if (restartedIds.length > 0) {
+      if (restartedIds.length == 0) {
+        awaitStatus(federation, "[region-2] may have the only copy");
+        assertNotServing(federation);
+        runSuccessfully(
+            "waive",
+            federation.directory.path(),
+            "region-2",
+            "--accept-data-loss",
+            "--timeout=120");
+      } else {
         federation.startNode(REGION_2);
         waitUntil(() -> fetchLatest(federation).statusCode() == 200);
         federation.stopNode(REGION_2);

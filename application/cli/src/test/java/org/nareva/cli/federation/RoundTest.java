@@ -76,7 +76,7 @@ class RoundTest {
   @Test
   void savesWithTwoKeyHoldersDown() throws Exception {
     try (var federation = new InProcessFederation(directory, List.of(8), 1, 1)) {
-      federation.startNodes("keyholder-0", "keyholder-4");
+      federation.startNodesAndStop(List.of("keyholder-0", "keyholder-4"));
       federation.resumeTraining();
       assertThat(federation.awaitResult(1).getVersion()).isEqualTo(1);
       assertAggregateIsExact(federation, "national-0", 1, directory);

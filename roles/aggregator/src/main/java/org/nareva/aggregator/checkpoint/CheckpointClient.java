@@ -49,8 +49,11 @@ import org.nareva.protocol.v1.Vote;
  * epoch can help, and otherwise BUSY.
  */
 public final class CheckpointClient {
-  /** How long a survey waits for the last two holders, which may be empty. */
-  private static final Duration SURVEY_LINGER = Duration.ofMillis(100);
+  /** How long a claim waits for the last two holders, whose replies save a repeated claim. */
+  private static final Duration CLAIM_LINGER = Duration.ofMillis(100);
+
+  /** Exceeds the deadline of a call, so that a survey has every holder's reply or failure. */
+  private static final Duration SURVEY_LINGER = Duration.ofMinutes(1);
 
   private static final int NONCE_SIZE = 16;
 
@@ -67,6 +70,9 @@ public final class CheckpointClient {
   /** The records and roster files that this process has used, by hash. */
   private final Map<ByteString, ByteString> blobs = new ConcurrentHashMap<>();
 
+  /** The empty holders of the last survey, which may answer too late for a claim. */
+  private volatile List<HolderReport> emptyReports = List.of();
+
   /** {@code random} must be thread-safe, and repeat no other instance's output. */
   public CheckpointClient(HolderCalls calls, Supplier<Roster> roster, RandomGenerator random) {
     this.calls = calls;
@@ -76,42 +82,55 @@ public final class CheckpointClient {
 
   /** Returns the reports of the holders that answer, empty ones included. It changes nothing. */
   public List<HolderReport> fetchReports() throws InterruptedException {
-    return getReports(sendClaim(createClaim(0, List.of()), List.of(), List.of()));
+    List<HolderReport> reports =
+        getReports(sendClaim(createClaim(0, List.of()), List.of(), List.of(), SURVEY_LINGER));
+    emptyReports = reports.stream().filter(HolderReports::isEmpty).toList();
+    return reports;
   }
 
   /**
-   * Claims a new epoch, and lets each empty holder that answers inherit the state of the others.
+   * Claims a new epoch, with whose grants the known empty holders can {@link #joinHolders}.
    *
    * @param sectionNames the sections that the grants must include
    */
   public Epoch claimEpoch(List<String> sectionNames) throws InterruptedException {
-    Replies<HolderReply> replies = sendClaim(createClaim(0, List.of()), List.of(), List.of());
+    Replies<HolderReply> replies =
+        sendClaim(createClaim(0, List.of()), List.of(), List.of(), CLAIM_LINGER);
     for (int count = 0; count < MAX_CLAIM_COUNT; count++) {
       List<HolderReport> reports = getReports(replies);
       if (HolderReports.getEstablishedEpoch(reports) < 0) {
         break;
       }
       long number = HolderReports.getClaimableEpoch(reports);
-      ByteString claim = createClaim(number, reports);
-      replies = sendClaim(claim, replies.results().values(), sectionNames);
+      List<HolderReport> joining = new ArrayList<>(emptyReports);
+      Set<String> answeredIds = replies.results().keySet();
+      joining.removeIf(report -> answeredIds.contains(report.getHolderId()));
+      joining.addAll(reports);
+      ByteString claim = createClaim(number, joining);
+      replies = sendClaim(claim, replies.results().values(), sectionNames, CLAIM_LINGER);
       List<HolderReply> grants =
           selectValidReplies(replies).stream()
               .filter(reply -> isGrant(HolderReports.getReport(reply), number))
               .toList();
       if (grants.size() >= Roster.KEY_THRESHOLD) {
-        joinEmptyHolders(claim, replies, grants, 0);
-        return new Epoch(number, grants, HolderReports.selectHighestCertificate(grants));
+        return new Epoch(
+            number,
+            grants,
+            HolderReports.selectHighestCertificate(grants),
+            claim,
+            HolderReports.listEmptyIds(joining));
       }
     }
-    List<String> emptyIds =
-        getReports(replies).stream()
-            .filter(HolderReports::isEmpty)
-            .map(HolderReport::getHolderId)
-            .toList();
+    List<String> emptyIds = HolderReports.listEmptyIds(getReports(replies));
     throw new RefusedException(
         Reason.BUSY,
         "fewer than %d key holders granted a new epoch; empty: %s; %s"
             .formatted(Roster.KEY_THRESHOLD, emptyIds, describeRefusals(replies)));
+  }
+
+  /** Lets the empty holders of {@code epoch} inherit the state of those that granted it. */
+  public void joinHolders(Epoch epoch) throws InterruptedException {
+    joinEmptyHolders(epoch.claim(), epoch.emptyIds(), epoch.grants(), 0);
   }
 
   /**
@@ -120,8 +139,12 @@ public final class CheckpointClient {
    */
   public void seedHolders(long minEpoch) throws InterruptedException {
     ByteString claim = createClaim(0, fetchReports());
-    Replies<HolderReply> replies = sendClaim(claim, List.of(), List.of());
-    joinEmptyHolders(claim, replies, selectValidReplies(replies), minEpoch);
+    Replies<HolderReply> replies = sendClaim(claim, List.of(), List.of(), SURVEY_LINGER);
+    joinEmptyHolders(
+        claim,
+        HolderReports.listEmptyIds(getReports(replies)),
+        selectValidReplies(replies),
+        minEpoch);
   }
 
   /** Returns once 5 holders have merged {@code value} into their section {@code name}. */
@@ -270,7 +293,10 @@ public final class CheckpointClient {
   }
 
   private Replies<HolderReply> sendClaim(
-      ByteString claim, Collection<HolderReply> earlierReplies, List<String> sectionNames)
+      ByteString claim,
+      Collection<HolderReply> earlierReplies,
+      List<String> sectionNames,
+      Duration linger)
       throws InterruptedException {
     EpochClaim parsed = HolderReports.parseClaim(claim);
     ClaimRequest request =
@@ -296,7 +322,7 @@ public final class CheckpointClient {
               : HolderReports.getEstablishedEpoch(reports) >= 0
                   || HolderReports.isUnseeded(reports);
         },
-        SURVEY_LINGER);
+        linger);
   }
 
   /** Omits each reply with a certificate that is forged, or whose roster no holder has. */
@@ -326,13 +352,10 @@ public final class CheckpointClient {
 
   /** A holder that fails to join stays empty until a later claim. */
   private void joinEmptyHolders(
-      ByteString claim, Replies<HolderReply> replies, List<HolderReply> sources, long minEpoch)
+      ByteString claim, List<String> emptyIds, List<HolderReply> sources, long minEpoch)
       throws InterruptedException {
     List<Member> emptyHolders =
-        getReports(replies).stream()
-            .filter(HolderReports::isEmpty)
-            .flatMap(report -> roster.get().findMember(report.getHolderId()).stream())
-            .toList();
+        emptyIds.stream().flatMap(id -> roster.get().findMember(id).stream()).toList();
     if (emptyHolders.isEmpty()) {
       return;
     }

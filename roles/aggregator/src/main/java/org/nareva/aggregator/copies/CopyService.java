@@ -15,7 +15,6 @@ import org.nareva.aggregator.v1.CopyState;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.config.Role;
 import org.nareva.documents.VersionSignatures;
-import org.nareva.documents.Versions;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainPage;
 import org.nareva.protocol.v1.ChainPageRequest;
@@ -39,7 +38,7 @@ public final class CopyService extends CopiesGrpc.CopiesImplBase {
   @Override
   public void copyVersion(CopyVersionRequest request, StreamObserver<CopyVersionReply> response) {
     requireNationalAtLeader();
-    var _ = Versions.parse(request.getRecord());
+    RegionalRecords.requireNoConflict(replica.getState(), request.getRecord());
     sendReply(
         response,
         () -> {

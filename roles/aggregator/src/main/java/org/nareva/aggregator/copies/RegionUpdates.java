@@ -31,6 +31,7 @@ import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.RecoveryCommand;
 import org.nareva.client.Blobs;
 import org.nareva.documents.Versions;
+import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainHead;
 import org.nareva.protocol.v1.ChainUpdate;
@@ -38,6 +39,7 @@ import org.nareva.protocol.v1.ChainUpdateReply;
 import org.nareva.protocol.v1.CopiesGrpc;
 import org.nareva.protocol.v1.CopyProgress;
 import org.nareva.protocol.v1.CopyVersionRequest;
+import org.nareva.protocol.v1.Reason;
 import org.nareva.replication.Futures;
 
 /** The national leader's calls that give the regions their copies. Thread-safe. */
@@ -165,6 +167,9 @@ public final class RegionUpdates {
     try {
       while (true) {
         try {
+          if (conflictingIds.contains(regionId)) {
+            throw new RefusedException(Reason.MALFORMED, "it stores another history");
+          }
           var _ =
               regions
                   .getClient(regionId)

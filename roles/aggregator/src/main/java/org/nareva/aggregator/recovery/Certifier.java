@@ -247,7 +247,7 @@ public final class Certifier {
     while (true) {
       backoff.sleep();
       Session current = session.get();
-      if (current == null) {
+      if (current == null || recovery.isJoiningHolders()) {
         continue;
       }
       List<String> holderIds =

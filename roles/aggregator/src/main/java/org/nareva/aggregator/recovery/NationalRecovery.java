@@ -5,6 +5,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.checkpoint.CheckpointClient;
 import org.nareva.aggregator.checkpoint.Epoch;
 import org.nareva.aggregator.copies.RegionClients;
@@ -31,6 +34,7 @@ import org.nareva.documents.Certificates;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Checkpoint;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.replication.Futures;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +60,8 @@ public final class NationalRecovery {
   private final FileRepair files;
   private final InvalidVersions invalidVersions;
 
+  private volatile Future<?> join = CompletableFuture.completedFuture(null);
+
   public NationalRecovery(
       LocalReplica replica,
       CheckpointClient holders,
@@ -75,13 +81,17 @@ public final class NationalRecovery {
   public Epoch recoverGroup(long term) throws IOException, InterruptedException {
     boolean isRestart = !replica.recovery.hasConfirmedTerm();
     Epoch epoch = claimEpoch();
+    // A join transfers the whole chain, possibly over a slow link.
+    join = Futures.startTask(() -> joinHolders(epoch));
     // Compares the log with its watermark, and records a loss.
     NationalWatermarks.awaitStored(replica);
     Checkpoint certified = Certificates.getCheckpoint(epoch.certificate());
     GroupState before = replica.getState();
     awaitRosterCommit();
     adoptCertifiedRecords(certified);
-    seeding.adoptRegionalRecords(certified);
+    if (epoch.followsSeeding()) {
+      seeding.adoptRegionalRecords(certified);
+    }
     invalidVersions.discardRejected();
     // A replica that has been running has repaired its files, or asks its peers when it needs one.
     boolean checksFiles = isRestart || replica.getState().getRecovery().getInProgress();
@@ -124,6 +134,20 @@ public final class NationalRecovery {
     return epoch;
   }
 
+  /** Returns whether the empty holders of the last claim are still receiving the others' state. */
+  boolean isJoiningHolders() {
+    return !join.isDone();
+  }
+
+  private Epoch joinHolders(Epoch epoch) throws InterruptedException {
+    try {
+      holders.joinHolders(epoch);
+    } catch (RefusedException e) {
+      replica.listener.accept(new AggregatorEvent.StepFailed("JoinHolders", e));
+    }
+    return epoch;
+  }
+
   private Epoch claimEpoch() throws IOException, InterruptedException {
     try {
       try {
@@ -147,7 +171,7 @@ public final class NationalRecovery {
       replica.recovery.revokeConfirmation();
       // Only a reseed can leave a certificate that conflicts with a served record.
       replica.recovery.setProgress(
-          "adopting their %d versions, which must extend the %d that this group has served"
+          "adopting their %d versions, which must extend the %d that were served; if this lasts, see 'A region has another history' in the recovery guide"
               .formatted(certified.getRecordCount(), servedCount));
       restoreRecords(
           replica,

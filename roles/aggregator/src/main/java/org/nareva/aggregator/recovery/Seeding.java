@@ -1,5 +1,6 @@
 package org.nareva.aggregator.recovery;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Collection;
@@ -9,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.nareva.aggregator.AggregatorEvent;
@@ -25,6 +27,7 @@ import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.RecoveryCommand;
 import org.nareva.aggregator.v1.RestoreRecords;
+import org.nareva.config.Member;
 import org.nareva.config.Roster;
 import org.nareva.documents.HolderReports;
 import org.nareva.documents.VersionSignatures;
@@ -52,9 +55,6 @@ final class Seeding {
   private final CheckpointClient holders;
   private final RegionClients regions;
 
-  /** Whether this replica has seeded holders, and not asked the regions since. */
-  private volatile boolean hasSeeded;
-
   Seeding(LocalReplica replica, CheckpointClient holders, RegionClients regions) {
     this.replica = replica;
     this.holders = holders;
@@ -68,8 +68,7 @@ final class Seeding {
    */
   boolean seedHolders() throws InterruptedException {
     List<HolderReport> reports = holders.fetchReports();
-    List<String> emptyIds =
-        reports.stream().filter(HolderReports::isEmpty).map(HolderReport::getHolderId).toList();
+    List<String> emptyIds = HolderReports.listEmptyIds(reports);
     boolean isSeedable =
         (reports.stream().anyMatch(HolderReport::getMayReseed)
                 && reports.stream()
@@ -79,12 +78,11 @@ final class Seeding {
             || (HolderReports.isUnseeded(reports) && precedesFirstCertificate(reports));
     if (isSeedable) {
       holders.seedHolders(replica.getState().getRecovery().getEpoch());
-      hasSeeded = true;
     } else if (emptyIds.size() > Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD
         && reports.size() >= Roster.KEY_THRESHOLD) {
       throw new RefusedException(
           Reason.BUSY,
-          "key holders %s have lost their data, so fewer than %d remain; return their disks, or see 'nareva reseed --help'"
+          "key holders %s are empty, so fewer than %d remain; return their disks or, if those are lost or the federation is new, see 'nareva reseed --help'"
               .formatted(emptyIds, Roster.KEY_THRESHOLD));
     }
     return isSeedable;
@@ -97,13 +95,34 @@ final class Seeding {
       return false;
     }
     Collection<ChainPage> pages = surveyRegions();
-    return pages.stream().noneMatch(page -> page.getProgress().getHasCertifiedRecord())
-        && (Chains.countVersions(state) > 0
-            || pages.stream().anyMatch(ChainPage::hasHead)
-            || reports.stream()
-                    .filter(each -> each.getIsFirstStart() || !HolderReports.isEmpty(each))
-                    .count()
-                >= Roster.KEY_THRESHOLD);
+    if (pages.stream().anyMatch(page -> page.getProgress().getHasCertifiedRecord())) {
+      return false;
+    }
+    return Chains.countVersions(state) > 0
+        || pages.stream().anyMatch(ChainPage::hasHead)
+        || isFirstStart(reports);
+  }
+
+  /**
+   * Refuses with BUSY until every holder has reported, since a silent one may have a certificate.
+   */
+  private boolean isFirstStart(List<HolderReport> reports) {
+    if (reports.stream()
+            .filter(each -> each.getIsFirstStart() || !HolderReports.isEmpty(each))
+            .count()
+        < Roster.KEY_THRESHOLD) {
+      return false;
+    }
+    Set<String> silentIds =
+        new TreeSet<>(Lists.transform(replica.getRoster().getKeyHolders(), Member::id));
+    reports.forEach(report -> silentIds.remove(report.getHolderId()));
+    if (!silentIds.isEmpty()) {
+      throw new RefusedException(
+          Reason.BUSY,
+          "a first start needs every key holder; start %s, or see 'nareva reseed --help'"
+              .formatted(silentIds));
+    }
+    return true;
   }
 
   /**
@@ -111,9 +130,6 @@ final class Seeding {
    * records.
    */
   void adoptRegionalRecords(Checkpoint certified) throws InterruptedException {
-    if (certified.getRecordCount() > 0 && !hasSeeded) {
-      return;
-    }
     GroupState state = replica.getState();
     List<ByteString> served =
         Chains.listVersions(state).subList(0, (int) ServedVersions.getCount(Tier.NATIONAL, state));
@@ -133,8 +149,11 @@ final class Seeding {
         selected = page;
       }
     }
-    if (served.size() + selected.getRecordsCount()
-        > Math.max(served.size(), certified.getRecordCount())) {
+    // The certificate may also end in an unserved record, which a served one later replaced.
+    if (selected.getRecordsCount() > 0
+        && (served.size() + selected.getRecordsCount() > certified.getRecordCount()
+            || !RecordChains.containsRecord(
+                Chains.listVersions(state), selected.getRecordsList().getLast()))) {
       NationalRecovery.restoreRecords(replica, selected.getRecordsList());
       ChainHead.Builder head =
           ChainHead.newBuilder()
@@ -146,30 +165,23 @@ final class Seeding {
               RecoveryCommand.newBuilder()
                   .setRestoreRecords(RestoreRecords.newBuilder().setHead(head))));
     }
-    hasSeeded = false;
   }
 
-  /**
-   * Returns the regions' chains beyond the served records. If any version exists, it waits for each
-   * region that is not waived, and otherwise for a majority.
-   */
+  /** Returns the chains beyond the served records, once each region has answered or is waived. */
   private Collection<ChainPage> surveyRegions() throws InterruptedException {
     Map<String, CompletableFuture<ChainPage>> calls = new HashMap<>();
     Map<String, ChainPage> pages = new ConcurrentHashMap<>();
     while (true) {
       Signal.Subscription change = replica.applied.stateChanged.subscribe();
-      List<String> regionIds = replica.getRoster().getRegionIds();
-      Set<String> awaitedIds = new HashSet<>(regionIds);
+      Set<String> awaitedIds = new HashSet<>(replica.getRoster().getRegionIds());
       awaitedIds.removeAll(pages.keySet());
       awaitedIds.removeAll(replica.recovery.getWaivedIds());
-      boolean isNew =
-          Chains.countVersions(replica.getState()) == 0
-              && pages.values().stream().noneMatch(ChainPage::hasHead);
-      if (awaitedIds.isEmpty() || (isNew && 2 * awaitedIds.size() < regionIds.size())) {
+      if (awaitedIds.isEmpty()) {
         return List.copyOf(pages.values());
       }
       replica.recovery.setAwaitedNodes(
-          awaitedIds, "a version that the key holders do not store yet");
+          awaitedIds,
+          "a version that the key holders do not store yet, so even a first start waits for every region");
       for (String id : awaitedIds) {
         if (!calls.containsKey(id) || calls.get(id).isCompletedExceptionally()) {
           calls.put(id, Futures.startTask(() -> fetchInto(pages, id)));

@@ -7,7 +7,9 @@ import org.nareva.aggregator.v1.CopyState;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.RecordSignatures;
 import org.nareva.documents.Versions;
+import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.SignedVersion;
 
 /** The versions that a region can serve without the national tier. */
@@ -24,6 +26,20 @@ public final class RegionalRecords {
   public static List<ByteString> listFinalRecords(GroupState state) {
     CopyState copies = state.getCopies();
     return Chains.listRecords(copies).subList(0, (int) copies.getServedCount());
+  }
+
+  /** Refuses a {@code record} that replaces a final one, or follows another than the last. */
+  public static void requireNoConflict(GroupState state, ByteString record) {
+    List<ByteString> records = listFinalRecords(state);
+    long number = Versions.parse(record).getNumber();
+    if (number < records.size()
+        ? !RecordChains.containsRecord(records, record)
+        : number == records.size() && !RecordChains.isContinuation(records, List.of(record))) {
+      throw new RefusedException(
+          Reason.MALFORMED,
+          "version %d conflicts with the %d served versions that this region stores"
+              .formatted(number, records.size()));
+    }
   }
 
   /** Returns a final record with the signatures stored for its number. The caller verifies them. */

@@ -21,12 +21,9 @@ import org.nareva.transport.Callers;
 /** Authorizes each call, and passes it to the {@link HolderCheckpoint}. */
 public final class CheckpointService extends CheckpointsGrpc.CheckpointsImplBase {
   private final HolderCheckpoint checkpoint;
-  private final Runnable joinListener;
 
-  /** {@code joinListener} runs whenever the holder has joined the others. */
-  public CheckpointService(HolderCheckpoint checkpoint, Runnable joinListener) {
+  public CheckpointService(HolderCheckpoint checkpoint) {
     this.checkpoint = checkpoint;
-    this.joinListener = joinListener;
   }
 
   @Override
@@ -43,16 +40,7 @@ public final class CheckpointService extends CheckpointsGrpc.CheckpointsImplBase
 
   @Override
   public void joinHolders(JoinRequest request, StreamObserver<Vote> response) {
-    handleCall(
-        Role.NATIONAL,
-        response,
-        () -> {
-          Vote vote = checkpoint.joinHolders(request);
-          if (checkpoint.isReady()) {
-            joinListener.run();
-          }
-          return vote;
-        });
+    handleCall(Role.NATIONAL, response, () -> checkpoint.joinHolders(request));
   }
 
   @Override

@@ -57,25 +57,19 @@ public final class HolderCheckpoint implements CheckpointHolder {
   private final CheckpointStore store;
   private final Supplier<Membership> membership;
   private final Map<String, CheckpointSection> sections;
-  private final boolean isFirstStart;
 
   /** Durable, except for the join nonce of a holder that has written nothing yet. */
   private volatile HolderState state;
 
-  /**
-   * @param isFirstStart whether this holder's keys have never been used
-   */
   public HolderCheckpoint(
       CheckpointStore store,
       Supplier<Membership> membership,
       List<CheckpointSection> sections,
-      boolean isFirstStart,
       RandomGenerator random)
       throws InvalidProtocolBufferException {
     this.store = store;
     this.membership = membership;
     this.sections = Maps.uniqueIndex(sections, CheckpointSection::getName);
-    this.isFirstStart = isFirstStart;
     byte[] nonce = new byte[NONCE_SIZE];
     random.nextBytes(nonce);
     state =
@@ -91,7 +85,12 @@ public final class HolderCheckpoint implements CheckpointHolder {
 
   /** Returns whether this holder is empty only because its keys are new. */
   public boolean isFirstStart() {
-    return isFirstStart && !isReady();
+    return state.getIsFirstStart();
+  }
+
+  /** Stores that this holder's keys have never been used, unless it has joined the others. */
+  public synchronized void recordFirstStart() {
+    saveState(state.toBuilder().setIsFirstStart(!isReady()), Map.of());
   }
 
   /** Returns false while a failed disk keeps this holder from voting and from issuing keys. */
@@ -150,6 +149,7 @@ public final class HolderCheckpoint implements CheckpointHolder {
             .setJoinNonce(state.getJoinNonce())
             .setIsFirstStart(isFirstStart())
             .setMayReseed(state.hasReseedOrder())
+            .setSeedEpoch(state.getSeedEpoch())
             .build();
     return HolderReply.newBuilder()
         .setReport(HolderReports.sign(membership.get().identity(), report))
@@ -186,8 +186,18 @@ public final class HolderCheckpoint implements CheckpointHolder {
     replies.forEach(reply -> HolderReports.verifyReply(reply, request.getClaim(), getRoster()));
     List<HolderReport> reports =
         HolderReports.verifyReports(Lists.transform(replies, HolderReply::getReport), getRoster());
-    long epoch = selectJoinEpoch(reports, request.getMinEpoch());
     Certificate highest = HolderReports.selectHighestCertificate(replies);
+    List<HolderReport> grants = reports.stream().filter(HolderReport::getIsGrant).toList();
+    // An epoch that is new to 5 other holders fences every vote that this one has forgotten.
+    // Reading
+    // them is not enough, since a certificate that it acknowledged may still be on its way to them.
+    boolean isSeeded = grants.size() < Roster.KEY_THRESHOLD;
+    long epoch =
+        Math.max(
+            isSeeded
+                ? selectSeedEpoch(reports, request.getMinEpoch())
+                : HolderReports.getEstablishedEpoch(grants),
+            Certificates.getCheckpoint(highest).getEpoch());
     return runVote(
         request.getBlobsList(),
         transaction -> {
@@ -205,7 +215,8 @@ public final class HolderCheckpoint implements CheckpointHolder {
                           getRoster())));
           saveState(
               HolderState.newBuilder()
-                  .setEpoch(Math.max(epoch, Certificates.getCheckpoint(highest).getEpoch()))
+                  .setEpoch(epoch)
+                  .setSeedEpoch(isSeeded ? epoch : HolderReports.getSeedEpoch(grants))
                   .setCertificate(highest)
                   .setKeyRound(Math.max(state.getKeyRound(), HolderReports.getKeyRound(reports))),
               transaction.writes);
@@ -213,15 +224,8 @@ public final class HolderCheckpoint implements CheckpointHolder {
         });
   }
 
-  /**
-   * An epoch that is new to 5 other holders fences every vote that this one has forgotten. Reading
-   * them is not enough, since a certificate that it acknowledged may still be on its way to them.
-   */
-  private long selectJoinEpoch(List<HolderReport> reports, long minEpoch) {
-    List<HolderReport> grants = reports.stream().filter(HolderReport::getIsGrant).toList();
-    if (grants.size() >= Roster.KEY_THRESHOLD) {
-      return HolderReports.getEstablishedEpoch(grants);
-    }
+  /** Refuses a join without 5 grants, except on a reseed order or before the first certificate. */
+  private long selectSeedEpoch(List<HolderReport> reports, long minEpoch) {
     boolean isReseed =
         state.hasReseedOrder()
             && Lists.transform(reports, HolderReport::getHolderId)
@@ -229,10 +233,11 @@ public final class HolderCheckpoint implements CheckpointHolder {
     require(
         isReseed || HolderReports.isUnseeded(reports),
         Reason.TOO_FEW_KEY_HOLDERS,
-        "%d other key holders granted the claim; %d are required"
-            .formatted(grants.size(), Roster.KEY_THRESHOLD));
+        "fewer than %d other key holders granted the claim".formatted(Roster.KEY_THRESHOLD));
     return isReseed
-        ? reports.stream().mapToLong(HolderReport::getEpoch).reduce(minEpoch, Math::max)
+        ? reports.stream()
+            .mapToLong(HolderReport::getEpoch)
+            .reduce(Math.max(minEpoch, state.getReseedOrder().getMinEpoch()), Math::max)
         : 0;
   }
 

@@ -312,9 +312,9 @@ final class ProblemFinder {
         national.getConflictingRegionsList().stream(),
         "The national versions conflict with those of",
         "region",
-        "Each stores a served version or a roster that a recovery lost, and stores no new version."
-            + " Install the newest roster on the national replicas. If that does not help, keep a"
-            + " copy of the region's data, and empty it.");
+        "Each stores another record under a served number, and takes no new version. Keep its data,"
+            + " which may be the only copy of versions that readers have. See 'A region has another"
+            + " history' in the recovery guide.");
     addCause(
         WARNING, "Training is paused", national.getPauseCause(), "'nareva resume' continues it.");
     addCause(INFO, "Training has finished", national.getFinishCause(), "");
