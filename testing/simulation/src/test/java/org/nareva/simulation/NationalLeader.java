@@ -137,6 +137,8 @@ final class NationalLeader extends Leader {
       case Action.Certify _,
           Action.PrepareVersion _,
           Action.CheckHolders _,
+          Action.CopyNewVersions _,
+          Action.ScanArchive _,
           Action.UpdateRegion _ ->
           throw new IllegalStateException("NationalPolicy does not return " + action);
       case Action.Initialize _ ->

@@ -37,6 +37,7 @@ import java.util.stream.Stream;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.AggregatorNode;
 import org.nareva.aggregator.AggregatorOptions;
+import org.nareva.aggregator.copies.RegionalCopies;
 import org.nareva.client.GroupClient;
 import org.nareva.client.ReaderStore;
 import org.nareva.client.RegionClient;
@@ -58,6 +59,7 @@ import org.nareva.keyholder.KeyHolderNode;
 import org.nareva.model.Trainer;
 import org.nareva.privacy.Budget;
 import org.nareva.privacy.Release;
+import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.ReplicaStatus;
@@ -242,6 +244,14 @@ final class InProcessFederation implements AutoCloseable {
 
   Version getLatestVersion() throws Exception {
     return Version.parseFrom(operator.getVersion(OptionalLong.empty(), TIMEOUT));
+  }
+
+  /** Returns those of {@code files} that the running region {@code regionId} has copied. */
+  Set<BlobRef> findCopiedFiles(String regionId, List<BlobRef> files) throws InterruptedException {
+    try (var region = new GroupClient(directory.loadNode("national-0"), regionId, List.of())) {
+      var _ = region.reachesLeader(TIMEOUT);
+      return RegionalCopies.queryFiles(region, files);
+    }
   }
 
   void stopNode(String id) throws Exception {

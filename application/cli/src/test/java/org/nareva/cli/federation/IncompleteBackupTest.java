@@ -22,10 +22,8 @@ import org.nareva.aggregator.ScriptedLeader;
 import org.nareva.aggregator.state.Derivations;
 import org.nareva.cli.CommandResult;
 import org.nareva.client.Blobs;
-import org.nareva.client.GroupClient;
 import org.nareva.protocol.Hashes;
-import org.nareva.protocol.v1.ChainPageRequest;
-import org.nareva.protocol.v1.CopiesGrpc;
+import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
@@ -235,18 +233,8 @@ class IncompleteBackupTest {
   private Version awaitRegionalCopy() throws Exception {
     waitUntil(() -> federation.getLatestVersion().getNumber() == 1);
     Version version = federation.getLatestVersion();
-    try (var region =
-        new GroupClient(federation.directory.loadNode(NATIONAL_ID), "region-0", List.of())) {
-      waitUntil(
-          () ->
-              region
-                  .callLeader(
-                      CopiesGrpc.getReadChainMethod(),
-                      ChainPageRequest.newBuilder().setIncludesFiles(true).build(),
-                      InProcessFederation.TIMEOUT)
-                  .getFilesList()
-                  .containsAll(Derivations.getInputFiles(version)));
-    }
+    List<BlobRef> inputFiles = Derivations.getInputFiles(version);
+    waitUntil(() -> federation.findCopiedFiles("region-0", inputFiles).containsAll(inputFiles));
     return version;
   }
 

@@ -19,15 +19,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.aggregator.state.Derivations;
 import org.nareva.cli.CommandResult;
-import org.nareva.client.GroupClient;
 import org.nareva.config.FederationFile;
 import org.nareva.config.Member;
 import org.nareva.config.Provisioner;
 import org.nareva.config.Schedule;
 import org.nareva.config.Settings;
 import org.nareva.privacy.Budget;
-import org.nareva.protocol.v1.ChainPageRequest;
-import org.nareva.protocol.v1.CopiesGrpc;
+import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.DurableFiles;
@@ -123,18 +121,8 @@ class MissingRegionTest {
       federation.resumeTraining();
       federation.awaitRoundEnd(1);
       Version served = federation.getLatestVersion();
-      try (var region =
-          new GroupClient(federation.directory.loadNode(NATIONAL_ID), "region-2", List.of())) {
-        waitUntil(
-            () ->
-                region
-                    .callLeader(
-                        CopiesGrpc.getReadChainMethod(),
-                        ChainPageRequest.newBuilder().setIncludesFiles(true).build(),
-                        InProcessFederation.TIMEOUT)
-                    .getFilesList()
-                    .containsAll(Derivations.getInputFiles(served)));
-      }
+      List<BlobRef> inputFiles = Derivations.getInputFiles(served);
+      waitUntil(() -> federation.findCopiedFiles("region-2", inputFiles).containsAll(inputFiles));
 
       federation.stopNode(REGION_2);
       for (Member site : federation.roster.getSites()) {

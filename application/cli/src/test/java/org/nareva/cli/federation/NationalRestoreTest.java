@@ -411,7 +411,11 @@ class NationalRestoreTest {
     return RosterWatcher.start(federation.getStartedConfig(id));
   }
 
-  private void publishRoster(Object... changes) throws Exception {
+  private void publishRoster(Object... changes) {
+    publishChanges(federation, directory, changes);
+  }
+
+  static void publishChanges(InProcessFederation federation, Path directory, Object... changes) {
     Path rosterFile = directory.resolve("roster-2");
     runSuccessfully(
         List.of("roster", "sign", "-o", rosterFile),
@@ -498,7 +502,7 @@ class NationalRestoreTest {
         () -> {
           List<BlobRef> files = new ArrayList<>();
           for (String regionId : regionIds) {
-            files.addAll(readRegion(regionId).getFilesList());
+            files.addAll(federation.findCopiedFiles(regionId, expectedFiles));
           }
           return files.containsAll(expectedFiles);
         });
@@ -518,7 +522,7 @@ class NationalRestoreTest {
         federation.directory.loadNode(NATIONAL_ID),
         regionId,
         CopiesGrpc.getReadChainMethod(),
-        ChainPageRequest.newBuilder().setIncludesFiles(true).build());
+        ChainPageRequest.getDefaultInstance());
   }
 
   /** Returns every record up to the first latest one that is served. */

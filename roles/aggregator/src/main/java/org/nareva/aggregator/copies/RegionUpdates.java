@@ -65,6 +65,9 @@ public final class RegionUpdates {
   private final SignatureCollector signatures;
   private final Set<String> conflictingIds = ConcurrentHashMap.newKeySet();
 
+  /** The number of records that each region last reported. */
+  private final Map<String, Long> servedCounts = new ConcurrentHashMap<>();
+
   /** Each region's first reply to this leader. Only that one can show a forgotten round. */
   private final Map<String, CopyProgress> firstProgress = new HashMap<>();
 
@@ -79,6 +82,10 @@ public final class RegionUpdates {
   /** Returns the regions that last refused the served chain. */
   public Set<String> listConflictingIds() {
     return Set.copyOf(conflictingIds);
+  }
+
+  boolean hasRecord(String regionId, long number) {
+    return number < servedCounts.getOrDefault(regionId, 0L);
   }
 
   /** A random sample is asked first, since there may be hundreds of regions. */
@@ -236,6 +243,7 @@ public final class RegionUpdates {
               .callLeader(CopiesGrpc.getStoreChainMethod(), update, CALL_TIMEOUT);
       skipForgottenRounds(regionId, reply.getProgress());
       long servedCount = reply.getProgress().getServedCount();
+      servedCounts.put(regionId, servedCount);
       if (reply.getStored()) {
         number += page.size();
       } else if (servedCount >= 0 && servedCount < number) {

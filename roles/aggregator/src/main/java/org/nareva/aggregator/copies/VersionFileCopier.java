@@ -16,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -83,6 +84,8 @@ public final class VersionFileCopier {
 
   /** While a version waits for a copy, no download is throttled. */
   private final AtomicInteger requestedCopyCount = new AtomicInteger();
+
+  private final LongAdder receivedSize = new LongAdder();
 
   private volatile boolean hasUnlistedFile;
 
@@ -240,11 +243,16 @@ public final class VersionFileCopier {
               : ROUND_BYTES_PER_SECOND;
       LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(chunk.remaining()) / rate);
     }
+    receivedSize.add(chunk.remaining());
     writer.write(chunk);
   }
 
+  long getReceivedSize() {
+    return receivedSize.sum();
+  }
+
   /** Returns false if the national group has lost one of {@code files}. */
-  private boolean tryCopyVersion(List<BlobRef> files) throws IOException, InterruptedException {
+  boolean tryCopyVersion(List<BlobRef> files) throws IOException, InterruptedException {
     List<BlobRef> storedFiles = getCopies().getFilesList();
     List<BlobRef> absentFiles = files.stream().filter(file -> !storedFiles.contains(file)).toList();
     if (absentFiles.stream().mapToLong(BlobRef::getSize).sum() > LARGE_VERSION_SIZE) {

@@ -118,6 +118,8 @@ public final class Certifier {
                 actions.add(new Action.PrepareVersion(record, replica.getRoster().getVersion())));
     if (state.getRecovery().getServed().getEpoch() > 0) {
       replica.getRoster().getRegionIds().forEach(id -> actions.add(new Action.UpdateRegion(id)));
+      actions.add(new Action.CopyNewVersions());
+      actions.add(new Action.ScanArchive());
     }
     return actions;
   }

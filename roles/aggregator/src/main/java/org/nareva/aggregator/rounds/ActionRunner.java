@@ -96,6 +96,8 @@ final class ActionRunner {
     boolean dependsOnOtherGroup =
         action instanceof Action.CopyVersionFiles
             || action instanceof Action.UpdateRegion
+            || action instanceof Action.CopyNewVersions
+            || action instanceof Action.ScanArchive
             || action instanceof Action.Certify;
     return !dependsOnOtherGroup
         && switch (failure) {

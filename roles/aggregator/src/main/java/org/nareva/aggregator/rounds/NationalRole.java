@@ -15,6 +15,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.checkpoint.CheckpointClient;
 import org.nareva.aggregator.checkpoint.HolderConnections;
+import org.nareva.aggregator.copies.CopyAuditor;
 import org.nareva.aggregator.copies.RegionClients;
 import org.nareva.aggregator.copies.RegionUpdates;
 import org.nareva.aggregator.group.AppliedState;
@@ -104,6 +105,7 @@ public final class NationalRole implements TierRole {
   private final SignatureCollector signatures;
   private final RegionClients regions;
   private final RegionUpdates regionUpdates;
+  private final CopyAuditor copyAuditor;
   private final HolderConnections holderConnections;
   private final Certifier certifier;
   private final RoundKeyMonitor keys;
@@ -144,6 +146,7 @@ public final class NationalRole implements TierRole {
     regions = new RegionClients(replica.config);
     fileRepair = new FileRepair(replica, deriver, regions);
     regionUpdates = new RegionUpdates(replica, regions, signatures);
+    copyAuditor = new CopyAuditor(replica, regions, regionUpdates);
     holderConnections = new HolderConnections(replica.config);
     var checkpoints =
         new CheckpointClient(holderConnections, replica::getRoster, new SecureRandom());
@@ -406,6 +409,8 @@ public final class NationalRole implements TierRole {
       case Action.PrepareVersion preparation -> certifier.prepareVersion(preparation);
       case Action.CheckHolders _ -> certifier.checkHolders();
       case Action.UpdateRegion update -> regionUpdates.updateRegion(update.regionId());
+      case Action.CopyNewVersions _ -> copyAuditor.copyNewVersions();
+      case Action.ScanArchive _ -> copyAuditor.scanArchive();
       case Action.CollectKeys collection -> keys.collectKeys(collection.round());
       case Action.ConfirmKeys _ -> keys.confirmKeys(replica.getSpec(replica.getRound().getSpec()));
       case Action.Publish publication -> versionPublisher.publishVersion(publication.round());
@@ -443,6 +448,7 @@ public final class NationalRole implements TierRole {
   public void addLeaderStatus(ReplicaStatus.Builder status) {
     GroupState state = replica.getState();
     status.addAllConflictingRegions(regionUpdates.listConflictingIds());
+    status.addAllUndercopiedVersions(copyAuditor.listDeficientVersions());
     String unserved =
         "version %d is not served yet".formatted(Math.max(0, Chains.countVersions(state) - 1));
     String failure = certifier.getFailure();
@@ -461,6 +467,7 @@ public final class NationalRole implements TierRole {
     tally = null;
     deliveryOutage = new DeliveryOutage();
     availabilities.clear();
+    copyAuditor.discardFindings();
     taskOpenings = new TaskOpenings();
   }
 

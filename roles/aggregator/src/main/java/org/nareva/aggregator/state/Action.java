@@ -60,6 +60,12 @@ public sealed interface Action {
   /** Keeps sending the served records to one region. */
   record UpdateRegion(String regionId) implements National {}
 
+  /** Keeps completing the regional copies of new versions. */
+  record CopyNewVersions() implements National {}
+
+  /** Keeps checking and repairing the regional copies of older versions. */
+  record ScanArchive() implements National {}
+
   /** Saves version 0. */
   record Initialize() implements National {}
 

@@ -21,6 +21,12 @@ public final class FileRetention {
   /** The regions take turns, so the national tier sends each version only this many times. */
   public static final int COPY_COUNT = 2;
 
+  /** For this many versions, a region that has the input files fetches the replay files itself. */
+  public static final int RECENT_COUNT = 32;
+
+  /** The rotation applies to no older version, so a change of the regions moves none of those. */
+  private static final int ASSIGNED_COUNT = 2;
+
   /** Bounds the derived files of recent versions, which only shorten a restore or a read. */
   private static final long MAX_MODEL_SIZE = 512L << 20;
 
@@ -32,7 +38,8 @@ public final class FileRetention {
   /**
    * A region's share of the served versions' files.
    *
-   * @param requiredFiles the approved model's, then the replay files of its versions, newest first
+   * @param requiredFiles the approved model's, then the replay files of its recent versions, newest
+   *     first
    * @param newestModelFiles the derived files of its newest version, for a gap between rounds
    * @param removableFiles stored derived files of older versions
    */
@@ -48,6 +55,15 @@ public final class FileRetention {
     List<String> orderedIds = new ArrayList<>(regionIds);
     Collections.rotate(orderedIds, -number * COPY_COUNT);
     return orderedIds;
+  }
+
+  /**
+   * Returns the files without which a region does not count as a copy of version {@code number}.
+   */
+  public static List<BlobRef> listAuditedFiles(List<ByteString> records, int number) {
+    return number < records.size() - RECENT_COUNT
+        ? StoredFiles.listReplayFiles(records.get(number))
+        : StoredFiles.listUnderivedFiles(records.get(number));
   }
 
   public static Selection selectFiles(CopyState copies, List<String> regionIds, String regionId) {
@@ -74,7 +90,9 @@ public final class FileRetention {
       lostNumbers.addAll(version.getLostVersionsList());
       List<BlobRef> replayFiles = StoredFiles.listReplayFiles(records.get(number));
       List<BlobRef> modelFiles = Derivations.getDerivedModelFiles(version);
-      if (orderRegions(regionIds, number).indexOf(regionId) < COPY_COUNT) {
+      int age = records.size() - 1 - number;
+      if ((age < ASSIGNED_COUNT && orderRegions(regionIds, number).indexOf(regionId) < COPY_COUNT)
+          || (age < RECENT_COUNT && storedFiles.containsAll(listAuditedFiles(records, number)))) {
         boolean isLarge =
             version.hasDelta() && version.getWeights().getSize() > MAX_COPIED_WEIGHTS_SIZE;
         newestModelFiles = requiredFiles.size() == 1 && !isLarge ? modelFiles : newestModelFiles;

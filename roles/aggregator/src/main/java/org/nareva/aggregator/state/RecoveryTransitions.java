@@ -32,6 +32,7 @@ public final class RecoveryTransitions {
       case SET_SERVED -> setServed(state, command.getSetServed());
       case RESTORE_RECORDS -> restoreRecords(state, command.getRestoreRecords());
       case SET_CERTIFIED_COUNT -> setCertifiedCount(state, command.getSetCertifiedCount());
+      case SET_COPIED_COUNT -> setCopiedCount(state, command.getSetCopiedCount());
       case RESTORE_FILES -> restoreFiles(state, command.getRestoreFiles());
       case LOSE_FILES -> StoredFiles.loseFiles(state, command.getLoseFiles());
       case SKIP_THROUGH_ROUND -> skipForgottenRounds(state, command.getSkipThroughRound());
@@ -153,6 +154,13 @@ public final class RecoveryTransitions {
         Derivations.retainPending(state, count, Chains.countVersions(state)),
         state.getRecovery().toBuilder()
             .setServed(served.toBuilder().setCount(count).setHead(head)));
+  }
+
+  private static GroupState setCopiedCount(GroupState state, long count) {
+    RecoveryState recovery = state.getRecovery();
+    requireCurrent(count <= recovery.getServed().getCount(), "the copied versions are not served");
+    return setRecovery(
+        state, recovery.toBuilder().setCopiedCount(Math.max(count, recovery.getCopiedCount())));
   }
 
   private static GroupState restoreFiles(GroupState state, long number) {

@@ -144,6 +144,7 @@ public final class FileRepair implements AutoCloseable {
   /** Returns the files of version {@code number} that this replica could not obtain. */
   private List<BlobRef> repairVersion(int number) throws IOException, InterruptedException {
     GroupState state = replica.getState();
+    regionalCopies.setNextVersion(number);
     List<BlobRef> files = new ArrayList<>(StoredFiles.listVersionFiles(state, number));
     if (StoredFiles.isDiscardable(state, number)) {
       // No replica signs it without them.

@@ -18,23 +18,22 @@ class FileRetentionTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 28})
-  void twoRegionsKeepEachVersionWhateverItsAgeAndSize(int regionCount) {
+  void rotationAssignsOnlyTheNewestVersionsToTwoRegions(int regionCount) {
     List<ByteString> records = TestChains.createChain(300, 4000L << 20);
     List<String> regionIds = IntStream.range(0, regionCount).mapToObj(Integer::toString).toList();
+    CopyState withoutFiles = createCopies(records).toBuilder().clearFiles().build();
 
     List<List<BlobRef>> copies =
         regionIds.stream()
             .flatMap(
                 id ->
-                    FileRetention.selectFiles(createCopies(records), regionIds, id)
-                        .requiredFiles()
-                        .stream())
+                    FileRetention.selectFiles(withoutFiles, regionIds, id).requiredFiles().stream())
             .toList();
 
-    for (ByteString record : records) {
+    for (int number = 0; number < records.size(); number++) {
       assertThat(copies)
-          .filteredOn(RecordChains.getFiles(record)::equals)
-          .hasSize(Math.min(2, regionCount));
+          .filteredOn(RecordChains.getFiles(records.get(number))::equals)
+          .hasSize(number < 298 ? 0 : Math.min(2, regionCount));
     }
   }
 

@@ -373,6 +373,13 @@ final class ProblemFinder {
                   .formatted(loss.getApprovedVersion()),
               FILE_LOSS_ACTION + " Otherwise run 'nareva model approve' with another version."));
     }
+    addProblem(
+        WARNING,
+        national.getUndercopiedVersionsList().stream().map(String::valueOf),
+        "Too few regions store the files of at least",
+        "version",
+        "The national leader has another region copy each. If this lasts, start or repair the"
+            + " regions, and back up a national replica.");
     // Only further versions end this problem.
     addProblem(
         national.getFinishCause().isEmpty() ? WARNING : INFO,

@@ -1,0 +1,91 @@
+package org.nareva.cli.federation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nareva.cli.CommandResult.runCommand;
+import static org.nareva.cli.federation.Consortium.runSuccessfully;
+import static org.nareva.cli.federation.InProcessFederation.waitUntil;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.config.Member;
+import org.nareva.protocol.v1.BlobRef;
+
+/** Two regions store each served version, whichever regions fail or leave. No site runs. */
+class RegionalCopiesTest {
+  private static final String NATIONAL_ID = "national-0";
+
+  @TempDir Path directory;
+  private InProcessFederation federation;
+  private final List<BlobRef> publishedFiles = new ArrayList<>();
+
+  @AfterEach
+  void stopFederation() {
+    federation.close();
+  }
+
+  @Test
+  void nextLeaderHasAnyRegionMakeTheSecondCopy() throws Exception {
+    startFederation();
+    federation.stopNode("region-1-replica-0");
+    federation.stopNode("region-2-replica-0");
+    publishModels(3);
+    waitUntil(
+        () -> runCommand("status", federation.directory.path()).out(),
+        out -> out.matches("(?s).*Too few regions store the files of .*1, 2, 3\\..*"));
+
+    federation.stopNode(NATIONAL_ID);
+    federation.startNode("region-2-replica-0");
+    federation.startNode(NATIONAL_ID);
+
+    awaitTwoCopies("region-0", "region-2");
+    federation.awaitLeaderStatus(status -> status.getUndercopiedVersionsCount() == 0);
+  }
+
+  @Test
+  void copiesOfAnEmptiedOrRemovedRegionAreReplacedWithoutANewVersion() throws Exception {
+    startFederation();
+    publishModels(6);
+    awaitTwoCopies("region-0", "region-1", "region-2");
+
+    federation.stopNode("region-0-replica-0");
+    federation.deleteData(List.of("region-0-replica-0"));
+    federation.startNode("region-0-replica-0");
+    awaitTwoCopies("region-0", "region-1", "region-2");
+
+    NationalRestoreTest.publishChanges(federation, directory, "--remove-region", "region-1");
+    federation.stopNode("region-1-replica-0");
+    awaitTwoCopies("region-0", "region-2");
+  }
+
+  private void startFederation() throws Exception {
+    federation = new InProcessFederation(directory, List.of(8, 8, 8), 1, 1);
+    federation.startNodes(
+        federation.roster.getSites().stream().map(Member::id).toArray(String[]::new));
+    assertThat(federation.getLatestVersion().getNumber()).isZero();
+  }
+
+  private void publishModels(int count) throws Exception {
+    for (int weight = 1; weight <= count; weight++) {
+      Path file = NationalRestoreTest.writeModel(directory, InProcessFederation.DIMENSION, weight);
+      runSuccessfully("model", "publish", federation.directory.path(), file, "--timeout=120");
+      publishedFiles.add(federation.getLatestVersion().getWeights());
+    }
+  }
+
+  private void awaitTwoCopies(String... regionIds) throws Exception {
+    waitUntil(
+        () -> {
+          List<BlobRef> copies = new ArrayList<>();
+          for (String id : regionIds) {
+            copies.addAll(federation.findCopiedFiles(id, publishedFiles));
+          }
+          return publishedFiles.stream().map(file -> Collections.frequency(copies, file)).toList();
+        },
+        copyCounts -> copyCounts.stream().allMatch(count -> count >= 2));
+  }
+}
