@@ -1,8 +1,8 @@
 """Write format-FORMAT.zip: a stopped federation of an old release, and what it reported.
 
 Usage: generate.py CHECKOUT FORMAT, where CHECKOUT is this project at commit 5d5af29 for format 1,
-2dc7599 for format 2, 7ac1c93 for format 3, or 74c48b7 for format 4. It needs the ports from 9100 to
-9140 and the Python package's dependencies, and takes under 10 minutes.
+2dc7599 for format 2, 7ac1c93 for format 3, 74c48b7 for format 4, or d9bc8913 for format 5. It needs
+the ports from 9100 to 9140 and the Python package's dependencies, and takes under 10 minutes.
 """
 
 import hashlib
@@ -35,7 +35,9 @@ def run_command(*arguments):
 
 
 def start_process(role, *nodes):
-    return subprocess.Popen([CHECKOUT / "bin/nareva", role, *nodes], stderr=subprocess.DEVNULL)
+    options = ["--shared-cores"] if role == "site" and int(sys.argv[2]) >= 5 else []
+    command = [CHECKOUT / "bin/nareva", role, *options, *nodes]
+    return subprocess.Popen(command, stderr=subprocess.DEVNULL)
 
 
 def list_nodes(*patterns):
@@ -65,7 +67,9 @@ def write_records(name, count):
     if HAS_PATIENT_UNIT:
         lines = [f"{index or 'id'},{line}" for index, line in enumerate(lines)]
     (ROOT / "records").mkdir(exist_ok=True)
-    (ROOT / f"records/{name}.csv").write_text("\n".join(lines) + "\n")
+    file = ROOT / f"records/{name}.csv"
+    if not file.exists():  # A site declines once its export has changed in place.
+        file.write_text("\n".join(lines) + "\n")
     return f"records/{name}.csv"
 
 
@@ -145,8 +149,9 @@ def write_history(processes):
     processes.append(start_process("site", *list_nodes("*-site-*")))
     wait_until(lambda: get_latest_number() == 0)
     train_version(2)
-    fill_logs()
-    wait_until(have_snapshots)
+    if int(sys.argv[2]) < 5:  # generate_tasks.py writes the snapshots of format 5.
+        fill_logs()
+        wait_until(have_snapshots)
     publish_second_roster()
     train_version(3)
     run_command("model", "get", FEDERATION, "--version=1", "-o", ROOT / "version-1.safetensors")
@@ -183,15 +188,13 @@ def write_reader_states():
     subprocess.run(command, check=True, cwd=CHECKOUT / "clients/python/src", env=environment)
 
 
-def main():
-    run_command("init", write_settings("30s"), FEDERATION)
+def write_archive(name, settings, write_federation):
+    run_command("init", settings, FEDERATION)
     processes = [start_process("keyholder", node) for node in list_nodes("keyholder-*")]
     try:
         for node in list_nodes("national-*", "*-replica-*"):
             processes.append(start_process("aggregator", node))
-        write_history(processes)
-        write_expected_results()
-        write_reader_states()
+        write_federation(processes)
     finally:
         # A kill leaves the newest releases in each ledger's write-ahead log.
         for process in processes:
@@ -202,8 +205,20 @@ def main():
         file.write_text(file.read_text().replace(str(ROOT), "../../.."))
     for file in FEDERATION.glob("nodes/*/data/cache/*/*"):
         file.touch()  # A verified copy is dated 1970, which ZIP cannot store.
-    shutil.make_archive(str(Path(__file__).with_name(FORMAT)), "zip", ROOT)
+    links = [file for file in ROOT.rglob("*") if file.is_symlink()]  # Nor can ZIP store those.
+    targets = {str(link.relative_to(ROOT)): str(link.readlink()) for link in links}
+    (EXPECTED / "links.json").write_text(json.dumps(targets, indent=1))
+    for link in links:
+        link.unlink()
+    shutil.make_archive(str(Path(__file__).with_name(name)), "zip", ROOT)
     shutil.rmtree(ROOT)
 
 
-main()
+def write_federation(processes):
+    write_history(processes)
+    write_expected_results()
+    write_reader_states()
+
+
+if __name__ == "__main__":
+    write_archive(FORMAT, write_settings("30s"), write_federation)

@@ -27,16 +27,24 @@ record Format1Fixture(Path root) {
     return extract(root, 1);
   }
 
-  /** Extracts the federation into the new directory {@code root}, and moves it to free ports. */
   static Format1Fixture extract(Path root, int format) throws IOException {
-    try (FileSystem archive =
-            FileSystems.newFileSystem(Path.of("src/test/stored/format-" + format + ".zip"));
+    return extract(root, Path.of("src/test/stored/format-" + format + ".zip"));
+  }
+
+  /** Extracts the federation into the new directory {@code root}, and moves it to free ports. */
+  static Format1Fixture extract(Path root, Path zipFile) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(zipFile);
         Stream<Path> entries = Files.walk(archive.getPath("/"))) {
       for (Path entry : entries.toList()) {
         Files.copy(entry, Path.of(root.toString(), entry.toString()));
       }
     }
     var fixture = new Format1Fixture(root);
+    if (Files.exists(fixture.getExpectedFile("links.json"))) {
+      for (var link : fixture.readExpectedJson("links").properties()) {
+        Files.createSymbolicLink(root.resolve(link.getKey()), Path.of(link.getValue().asString()));
+      }
+    }
     fixture.assignFreePorts();
     return fixture;
   }

@@ -29,7 +29,7 @@ import tools.jackson.databind.JsonNode;
 
 /** The upgrade from each released format: what that release stored keeps its meaning. */
 @ParameterizedClass
-@ValueSource(ints = {1, 2, 3, 4})
+@ValueSource(ints = {1, 2, 3, 4, 5})
 @Timeout(600)
 class StoredFormatsTest {
   private static final int LATEST_VERSION = 7;
@@ -45,7 +45,7 @@ class StoredFormatsTest {
     if (format == 2) {
       deleteDerivedFiles();
     }
-    // Formats 3 and 4 have their derived files there.
+    // Later formats have their derived files there.
     for (Member member : fixture.getDirectory().loadOperator().getRoster().getMembers()) {
       DurableFiles.deleteRecursively(
           fixture.getDirectory().getNodeFile(member.id()).resolveSibling("data/cache"));
