@@ -218,3 +218,19 @@ def test_refuses_decimal_commas_that_the_import_did_not_convert(tmp_path):
     table = write_snapshot(tmp_path, [], "CSV, decimal comma")
     with pytest.raises(ValueError, match="columns.cost.type = 'number'"):
         neural.read_records(table, "mrn", ENCODERS)
+
+
+@pytest.mark.parametrize("cell", ["4.9 H", '"4,9"', '"1,234.5"', "85+", "≥90", "999", "-9999.0"])
+def test_number_that_no_import_read_is_refused_or_missing(tmp_path, monkeypatch, capsys, cell):
+    table = write_snapshot(tmp_path, [f"1,1,icu,999,{cell},1.0", "2,2,icu,7,7,0.0"])
+    encoders = [neural.Numbers(["ph", "cost"]), neural.Label("died")]
+
+    with pytest.raises(ValueError, match="column 'cost'.*records normalize"):
+        neural.encode_csv(table, encoders)
+
+    monkeypatch.setenv("NAREVA_RECORDS", str(table))
+    trained = neural.read_records(table, "mrn", encoders).tensors
+    for numbers, labels in (trained, neural.encode_csv(table, encoders)):
+        np.testing.assert_equal(numbers.numpy(), [[999, np.nan], [7, 7]])
+        assert labels.tolist() == [1, 0]
+    assert capsys.readouterr().err.count("columns.cost.type = 'number'") == 2

@@ -1,4 +1,4 @@
-"""One hospital's undeclared spelling of numbers must give a message, or leave the risks as they are.
+"""One hospital's undeclared spelling of numbers must be refused, and give the true risks once it is declared.
 
 --variant sentinel: it writes 999 for a missing lactate. --variant thousands: it writes a ferritin of 1234 as 1,234 in a
 file with semicolons. With --prediction-only, its training export is plain. The control declares the spelling in
@@ -50,6 +50,12 @@ def format_rows(patients, variant=None):
     ]
 
 
+def is_refused(result, variant):
+    """A warning is no refusal. The message must name the column, and the line to declare."""
+    column = "lactate" if variant == "sentinel" else "ferritin"
+    return result.returncode == 2 and f'"{column}"' in result.stderr and DECLARATIONS[variant].strip() in result.stderr
+
+
 def check_risks(arguments, work_directory):
     variant = arguments.variant
     delimiter = ";" if variant == "thousands" else ","
@@ -58,11 +64,13 @@ def check_risks(arguments, work_directory):
     if not arguments.prediction_only:
         write_csv(federation.export_paths[0], format_rows(create_patients(0, 10000), variant), delimiter=delimiter)
     site = federation.get_node_directory("north-site-0")
-    (site / "records.toml").write_text(DECLARATIONS[variant] if arguments.control else "")
-    result = federation.run_command("records", "import", site)
-    log_message(f"records import exited with {result.returncode}:\n{result.stdout}{result.stderr}")
-    if result.returncode or "warning" in (result.stdout + result.stderr).lower():
-        return not arguments.control, "the import gives a message"
+    declaration = site / "records.toml"
+    if not arguments.control and not arguments.prediction_only:
+        result = federation.run_command("records", "import", site)
+        if not is_refused(result, variant):
+            return False, f"records import exited with {result.returncode}: {result.stdout}{result.stderr}"
+    declaration.write_text(DECLARATIONS[variant])
+    federation.run_checked("records", "import", site)
     federation.start_and_wait()
     federation.require_version(10, 400)
     log_message(federation.run_command("doctor", site).stdout)
@@ -81,7 +89,11 @@ def check_risks(arguments, work_directory):
     for hospital, spelling in [("that hospital", variant), ("the others", None)]:
         path = work_directory / "today.csv"
         write_csv(path, format_rows(patients, spelling), delimiter=delimiter if spelling else ",")
-        options = ("--declaration", site / "records.toml") if spelling else ()
+        if spelling and not arguments.control:
+            result = federation.run_command("model", "predict", model, path)
+            if result.stdout or not is_refused(result, variant):
+                return False, f"predict exited with {result.returncode} without a declaration: {result.stderr}"
+        options = ("--declaration", declaration) if spelling else ()
         result = federation.run_command("model", "predict", model, path, *options)
         log_message(f"predict at {hospital}: {result.stderr}")
         risks = [float(row["probability"]) for row in csv.DictReader(result.stdout.splitlines())]

@@ -69,7 +69,10 @@ def check_export():
     # docs/reference/model.md: `<0.01` counts as its limit.
     numbers = np.array([[float(str(row[2]).lstrip("<"))] for row in rows])
     wards = np.array([[row[1]] for row in rows], object)
-    actual = session.run(["probability"], {"ward": wards, "troponin": numbers})[0][:, 0]
+    inputs = {"ward": wards, "troponin": numbers}
+    if "troponin_comparator" in [each.name for each in session.get_inputs()]:
+        inputs["troponin_comparator"] = np.array([["<" if row[2] == "<0.01" else ""] for row in rows], object)
+    actual = session.run(["probability"], inputs)[0][:, 0]
     is_wrong = np.abs(actual - expected) > 1e-5
     is_undetected = numbers[:, 0] < 0.01 if IS_CONTROL else np.array([row[2] == "<0.01" for row in rows])
     return not is_wrong.any(), (

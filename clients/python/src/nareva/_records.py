@@ -8,6 +8,7 @@ import re
 import unicodedata
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import Any
 
 _SNAPSHOT_FORMAT = 1
 _MAX_ROW_LENGTH = 2**20
@@ -53,9 +54,8 @@ def open_snapshot(
 
 
 def _require_snapshot(table: Path, id_column: str | None, number_columns: Sequence[str]) -> None:
-    manifest_path = table.with_name("manifest.json")
-    manifest = json.loads(manifest_path.read_bytes()) if manifest_path.is_file() else {}
-    if manifest.get("format") != _SNAPSHOT_FORMAT or manifest.get("path") != table.name:
+    manifest = _read_manifest(table)
+    if not manifest:
         raise ValueError(
             f"{table} is not the table of a snapshot; set patient_id = {id_column!r} in the site's"
             " records.toml, and run 'nareva records import'"
@@ -63,14 +63,27 @@ def _require_snapshot(table: Path, id_column: str | None, number_columns: Sequen
     id_columns = [name for name, kind in manifest["columns"].items() if kind == "patient_id"]
     if id_column is not None and _normalize_name(id_column) not in map(_normalize_name, id_columns):
         raise ValueError(f"the patient id of {table} is in {id_columns}, not in {id_column!r}")
-    kinds = {_normalize_name(name): kind for name, kind in manifest["columns"].items()}
-    has_decimal_comma = "decimal comma" in manifest.get("dialect", "")
-    for name in number_columns:
-        if has_decimal_comma and kinds.get(_normalize_name(name)) != "number":
-            raise ValueError(
-                f"the export of {table} has decimal commas; set columns.{name}.type = 'number' in"
-                " the site's records.toml, and run 'nareva records import'"
-            )
+    untyped = list_untyped_columns(table, number_columns)
+    if untyped and "decimal comma" in manifest.get("dialect", ""):
+        raise ValueError(
+            f"the export of {table} has decimal commas; set columns.{untyped[0]}.type = 'number'"
+            " in the site's records.toml, and run 'nareva records import'"
+        )
+
+
+def list_untyped_columns(table: Path, columns: Sequence[str]) -> list[str]:
+    """Return those of columns that no import has normalized as numbers."""
+    kinds = _read_manifest(table).get("columns", {})
+    numbers = {_normalize_name(name) for name, kind in kinds.items() if kind == "number"}
+    return [name for name in columns if _normalize_name(name) not in numbers]
+
+
+def _read_manifest(table: Path) -> dict[str, Any]:
+    """Return an empty manifest unless table is a snapshot's."""
+    path = table.with_name("manifest.json")
+    manifest = json.loads(path.read_bytes()) if path.is_file() else {}
+    is_snapshot = isinstance(manifest, dict) and manifest.get("format") == _SNAPSHOT_FORMAT
+    return manifest if is_snapshot and manifest.get("path") == table.name else {}
 
 
 def index_columns(table: Path, names: list[str], columns: list[str]) -> dict[str, int]:

@@ -5,6 +5,7 @@ import itertools
 import math
 import os
 import re
+import sys
 import zlib
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -15,7 +16,8 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from nareva._records import index_columns, open_snapshot
+from nareva._cells import UntypedNumbers, parse_number
+from nareva._records import index_columns, list_untyped_columns, open_snapshot
 
 Columns = Mapping[str, Sequence[str]]
 
@@ -81,7 +83,7 @@ class Numbers:
     columns: Sequence[str]
 
     def encode_columns(self, cells: Columns) -> NDArray[Any]:
-        return np.stack([_map_cells(_parse_number, cells[n], np.float32) for n in self.columns], 1)
+        return np.stack([_map_cells(parse_number, cells[n], np.float32) for n in self.columns], 1)
 
 
 @dataclass(frozen=True)
@@ -89,18 +91,20 @@ class Label:
     """1 or 0 for each row. Any other cell gives NaN, so that its patient adds no gradient."""
 
     column: str
-    positive_values: Sequence[str] = ("1", "true", "yes")
-    negative_values: Sequence[str] = ("0", "false", "no")
+    positive_values: Sequence[str] = ("1", "true", "t", "yes", "y")
+    negative_values: Sequence[str] = ("0", "false", "f", "no", "n")
 
     @property
     def columns(self) -> Sequence[str]:
         return [self.column]
 
     def encode_columns(self, cells: Columns) -> NDArray[Any]:
-        labels = {_normalize_cell(value): 0.0 for value in self.negative_values}
-        labels |= {_normalize_cell(value): 1.0 for value in self.positive_values}
+        labels = {_normalize_label(value): 0.0 for value in self.negative_values}
+        labels |= {_normalize_label(value): 1.0 for value in self.positive_values}
         return _map_cells(
-            lambda cell: labels.get(_normalize_cell(cell), math.nan), cells[self.column], np.float32
+            lambda cell: labels.get(_normalize_label(cell), math.nan),
+            cells[self.column],
+            np.float32,
         )
 
 
@@ -116,7 +120,6 @@ def read_records(
     """
     if path is None:
         raise ValueError("the site has no records.csv setting")
-    numbers = [name for each in encoders if isinstance(each, Numbers) for name in each.columns]
     indices: dict[str, int] = {}
     patient_ids: list[int] = []
 
@@ -125,30 +128,62 @@ def read_records(
             patient_ids.append(indices.setdefault(row[0], len(indices)))
             yield row
 
-    with open_snapshot(Path(path), id_column, numbers) as rows:
-        tensors = _encode_rows(Path(path), next(rows), list_cells(rows), encoders)
+    with open_snapshot(Path(path), id_column, _list_number_columns(encoders)) as rows:
+        tensors = _encode_rows(Path(path), next(rows), list_cells(rows), encoders, is_task=True)
     return PatientRecords(tensors, torch.tensor(patient_ids, dtype=torch.int64))
 
 
 def encode_csv(path: str | os.PathLike[str], encoders: Sequence[Encoder]) -> list[torch.Tensor]:
-    """Return one tensor for each of encoders from a UTF-8 file with commas, to score its rows."""
+    """Return one tensor for each of encoders from a UTF-8 file with commas, to score its rows.
+
+    It applies no declaration, so path should be the table of `nareva records normalize`. In any
+    other file, a number that is not plain raises ValueError, and so does a frequent 999. In a task,
+    whose success must not depend on a row, such a cell is missing instead.
+    """
     with open(path, newline="", encoding="utf-8-sig") as file:
         rows = filter(None, csv.reader(file))
-        return _encode_rows(Path(path), next(rows, []), rows, encoders)
+        is_task = "NAREVA_RECORDS" in os.environ
+        return _encode_rows(Path(path), next(rows, []), rows, encoders, is_task=is_task)
+
+
+def _list_number_columns(encoders: Sequence[Encoder]) -> list[str]:
+    return [name for each in encoders if isinstance(each, Numbers) for name in each.columns]
 
 
 def _encode_rows(
-    path: Path, header: list[str], rows: Iterator[list[str]], encoders: Sequence[Encoder]
+    path: Path,
+    header: list[str],
+    rows: Iterator[list[str]],
+    encoders: Sequence[Encoder],
+    *,
+    is_task: bool,
 ) -> list[torch.Tensor]:
     indices = index_columns(path, header, [name for each in encoders for name in each.columns])
+    untyped = [
+        UntypedNumbers(name) for name in list_untyped_columns(path, _list_number_columns(encoders))
+    ]
     parts = [[each.encode_columns(dict.fromkeys(indices, ()))] for each in encoders]
     while chunk := list(itertools.islice(rows, _CHUNK_ROW_COUNT)):
         if {len(row) for row in chunk} != {len(header)}:
             raise ValueError(f"a row of {path} does not have the header's {len(header)} fields")
         columns = list(zip(*chunk, strict=True))
-        cells = {name: columns[index] for name, index in indices.items()}
+        cells: dict[str, Sequence[str]] = {name: columns[index] for name, index in indices.items()}
+        numbers = cells | {
+            each.name: each.check_cells(cells[each.name], keeps_nines=not is_task)
+            for each in untyped
+        }
         for arrays, encoder in zip(parts, encoders, strict=True):
-            arrays.append(encoder.encode_columns(cells))
+            arrays.append(
+                encoder.encode_columns(numbers if isinstance(encoder, Numbers) else cells)
+            )
+    for column in untyped:
+        if is_task and (column.nines_count or column.unreadable_count):
+            sys.stderr.write(f"read as missing: {column.describe_problem()}\n")
+        elif column.is_ambiguous():
+            raise ValueError(
+                f"{path}: {column.describe_problem()}, and read the table that 'nareva records"
+                " normalize' writes"
+            )
     return [torch.from_numpy(np.concatenate(arrays)) for arrays in parts]
 
 
@@ -161,13 +196,10 @@ def _normalize_cell(cell: str) -> str:
     return cell.strip().casefold()
 
 
+def _normalize_label(cell: str) -> str:
+    """A data frame writes the label 1 as 1.0 if another is missing."""
+    return re.sub(r"^(\d+)\.0+$", r"\1", _normalize_cell(cell))
+
+
 def _hash_code(column: str, cell: str, vocabulary_size: int) -> int:
     return 1 + zlib.crc32(f"{column}={_normalize_cell(cell)}".encode()) % (vocabulary_size - 1)
-
-
-def _parse_number(cell: str) -> float:
-    try:
-        value = float(cell.lstrip("<>= "))
-    except ValueError:
-        return math.nan
-    return value if abs(value) < 1e38 else math.nan

@@ -100,6 +100,11 @@ public record Declaration(
     }
   }
 
+  /** Reads the declaration in the directory of {@code path}, or returns {@link #NONE}. */
+  public static Declaration readBeside(Path path) throws IOException {
+    return readIfPresent(path.resolveSibling(FILE_NAME));
+  }
+
   /** Returns {@link #NONE} if {@code file} does not exist. */
   public static Declaration readIfPresent(Path file) throws IOException {
     return Files.exists(file) ? read(file) : NONE;

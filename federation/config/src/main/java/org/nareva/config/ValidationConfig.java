@@ -1,9 +1,11 @@
 package org.nareva.config;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.nareva.records.CsvRecords;
+import org.nareva.records.Declaration;
 import org.nareva.records.FeatureMap;
 import org.nareva.records.RecordSource;
 import org.nareva.records.synthetic.SyntheticRecords;
@@ -18,17 +20,20 @@ public sealed interface ValidationConfig {
    *
    * @throws ConfigException if {@code settings} does not describe the columns of a CSV file
    */
-  RecordSource createRecords(Settings settings);
+  RecordSource createRecords(Settings settings) throws IOException;
 
   record Csv(Path path) implements ValidationConfig {
     @Override
-    public RecordSource createRecords(Settings settings) {
+    public RecordSource createRecords(Settings settings) throws IOException {
       if (settings.records() == null) {
         throw new ConfigException(
             "validation.csv is set, but the federation has no [records] table");
       }
       return new CsvRecords(
-          path, settings.records(), FeatureMap.createRaw(settings.dimension(), settings.records()));
+              path,
+              settings.records(),
+              FeatureMap.createRaw(settings.dimension(), settings.records()))
+          .withDeclaration(Declaration.readBeside(path));
     }
   }
 

@@ -1,7 +1,6 @@
 package org.nareva.cli.doctor;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -14,10 +13,11 @@ import org.nareva.config.Role;
 import org.nareva.config.Settings;
 import org.nareva.model.evaluation.RecordsComparison;
 import org.nareva.protocol.RefusedException;
+import org.nareva.site.records.SnapshotStore;
 import org.nareva.tensors.FloatTensors;
 
 /**
- * The doctor's comparison of a site's records with the latest version. It sends nothing of them.
+ * The doctor's comparison of a site's snapshot with the latest version. It sends nothing of them.
  */
 final class StatisticsCheck {
   private static final String SUBJECT = "national statistics";
@@ -34,16 +34,18 @@ final class StatisticsCheck {
     if (config.getSelf().role() != Role.SITE
         || settings.optimizer() != Optimizer.NEWTON
         || settings.records() == null
-        || !(config.getRecords() instanceof RecordsConfig.Csv(Path file))) {
+        || !(config.getRecords() instanceof RecordsConfig.Csv)) {
       return List.of();
     }
-    try {
+    try (var preview = SnapshotStore.createPreview(config)) {
       FloatTensors model =
           ModelDownload.readBuiltIn(
               config,
               target -> ModelDownload.saveWeights(config, OptionalLong.empty(), target, timeout));
       List<String> findings =
-          RecordsComparison.compareFile(file, settings.records(), model).orElse(null);
+          RecordsComparison.compareFile(
+                  preview.openSnapshot().directory(), settings.records(), model)
+              .orElse(null);
       if (findings == null) {
         return List.of(Diagnosis.pass(SUBJECT, "none yet; run doctor again after the next round"));
       }

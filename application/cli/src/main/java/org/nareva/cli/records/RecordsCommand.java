@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
     name = "records",
     description =
         "Import a site's records from a file or a database, or derive them from OMOP or FHIR.",
-    subcommands = {ImportCommand.class, DeriveCommand.class})
+    subcommands = {ImportCommand.class, NormalizeCommand.class, DeriveCommand.class})
 public final class RecordsCommand {}

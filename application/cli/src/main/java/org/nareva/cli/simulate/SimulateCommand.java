@@ -33,6 +33,7 @@ import org.nareva.model.hospital.UpdateLayout;
 import org.nareva.model.patient.RoundLayout;
 import org.nareva.privacy.Calibration;
 import org.nareva.records.CsvRecords;
+import org.nareva.records.Declaration;
 import org.nareva.records.EncodedRecords;
 import org.nareva.records.FeatureMap;
 import org.nareva.records.InvalidRecordsException;
@@ -253,11 +254,13 @@ final class SimulateCommand implements Callable<Integer> {
     }
   }
 
-  private static CsvRecords openCsv(Path path, Settings settings, FeatureMap featureMap) {
+  private static CsvRecords openCsv(Path path, Settings settings, FeatureMap featureMap)
+      throws IOException {
     if (settings.records() == null) {
       throw new ConfigException("the federation has no [records] table that describes " + path);
     }
-    return new CsvRecords(path, settings.records(), featureMap);
+    return new CsvRecords(path, settings.records(), featureMap)
+        .withDeclaration(Declaration.readBeside(path));
   }
 
   private static RecordSource findLargestSite(List<RecordSource> sites) throws IOException {

@@ -86,10 +86,16 @@ class PatientUnitTest {
       assertThat(previous.get("gradient_rounds_since").asInt()).isOne();
 
       assertThat(runCommand("doctor", consenting).out()).contains("the records resemble");
-      Files.writeString(csv, "id,ward,stay,readmitted\n" + "1,ICU,72,0\n".repeat(200));
+      // The comparison is of the snapshot, whichever file it came from.
+      Path export = directory.resolve("other-export.csv");
+      Files.writeString(export, "id,ward,stay,readmitted\n" + "1,ICU,72,0\n".repeat(200));
+      assertThat(runCommand("records", "import", consenting, export).status()).isZero();
       assertThat(runCommand("doctor", consenting).out())
           .contains("check the label's values", "check the code system", "check the unit");
-      Files.writeString(csv, "id,ward,stay,readmitted\n" + "1,0,,0\n1,0,,0\n1,1,,1\n".repeat(50));
+      Files.writeString(
+          export, "id,ward,stay,readmitted\n" + "1,0,999,0\n1,0,,0\n1,1,,1\n".repeat(50));
+      Files.writeString(consenting.resolveSibling("records.toml"), "columns.stay.missing = [999]");
+      assertThat(runCommand("records", "import", consenting, export).status()).isZero();
       assertThat(runCommand("doctor", consenting).out())
           .contains("may be flipped", "every cell is missing");
       Path foreign =
