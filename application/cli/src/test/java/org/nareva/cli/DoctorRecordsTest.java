@@ -58,7 +58,7 @@ class DoctorRecordsTest {
           """
           3,1,5     | 1     | OK    records: 3 valid rows
           Total,1,5 | 1     | WARN  records: 2 valid rows; skipped
-          Total,1,5 | 50    | FAIL  records: 2 valid rows; the records are unusable
+          Total,1,5 | 50    | records: 50 of 52 rows cannot be read
           3,1,5     | 20000 | WARN  records: 20002 valid rows; omitted the last rows
           """)
   void levelUnderThePatientUnitFollowsTheFindings(String row, int rowCount, String expected)

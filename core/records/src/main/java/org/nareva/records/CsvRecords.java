@@ -94,6 +94,12 @@ public final class CsvRecords implements RecordSource {
         List.of(), row -> records.accept(row.record()), (row, _) -> skippedRows.accept(row));
   }
 
+  /** As {@link #readRecords} for a snapshot, but no row rejects it. */
+  CsvSummary readUnattended(Consumer<EncodedRecord> records) throws IOException {
+    return visitRows(
+        ReadMode.UNATTENDED, List.of(), row -> records.accept(row.record()), (_, _) -> {});
+  }
+
   /** As {@link #readRecords}, with the cells of {@code extraColumns}. */
   public CsvSummary readRows(
       List<String> extraColumns,

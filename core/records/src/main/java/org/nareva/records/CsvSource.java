@@ -1,17 +1,26 @@
 package org.nareva.records;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nareva.records.FieldSplitter.Fields;
+import org.nareva.records.StoredExport.Dialect;
 
 /**
  * The rows of a CSV file. The declaration and the header alone determine the dialect. Each line is
- * a row, unless {@code multiline_cells} is declared.
+ * a row, unless {@code multiline_cells} is declared or the exporter is known to quote cells.
  */
 final class CsvSource implements RowSource {
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final int MAX_HEADER_ROW = 100;
+
+  /** Bounds the heap of the lines that a lenient pass may have to read again. */
+  private static final int MAX_LINES_PER_ROW = 10_000;
 
   static final String OPEN_QUOTE =
       "a quote is not closed; declare multiline_cells = true if cells have line breaks, or"
@@ -21,31 +30,40 @@ final class CsvSource implements RowSource {
 
   private record Header(List<String> fields, char separator) {}
 
+  private record Line(long number, String text, boolean isTooLong) {}
+
   private final String name;
   private final LineReader lines;
   private final Declaration declaration;
-  private final boolean reportsOpenQuotes;
+  private final boolean isStrict;
+  private final boolean joinsLines;
+  private final Deque<Line> unreadLines = new ArrayDeque<>();
   private final char separator;
   private final long headerLine;
   private final List<String> names;
   private final FieldSplitter splitter;
 
   /**
-   * Reads up to the first line that names all {@code columns}. Without {@code reportsOpenQuotes}, a
-   * quote that its line does not close is text.
+   * Reads up to the header: that of {@code dialect}, or without one the first line that names all
+   * {@code columns}. A task must not choose those, since a patient's row can name them too.
+   *
+   * @param isStrict whether an open quote makes its row malformed, instead of being text
    */
   CsvSource(
       String name,
       LineReader lines,
       Declaration declaration,
       List<String> columns,
-      boolean reportsOpenQuotes)
+      boolean isStrict,
+      @Nullable Dialect dialect)
       throws IOException {
     this.name = name;
     this.lines = lines;
     this.declaration = declaration;
-    this.reportsOpenQuotes = reportsOpenQuotes || declaration.multilineCells();
-    Header header = findHeader(columns);
+    this.isStrict = isStrict;
+    joinsLines =
+        declaration.multilineCells() || (!isStrict && dialect != null && dialect.quotesCells());
+    Header header = dialect == null ? findHeader(columns) : readHeader(dialect);
     separator = header.separator();
     headerLine = lines.getLineNumber();
     names = header.fields().subList(0, countUsedFields(header.fields()));
@@ -87,19 +105,59 @@ final class CsvSource implements RowSource {
 
   @Override
   public @Nullable Row readRow() throws IOException {
-    for (String text = lines.readLine(); text != null; text = lines.readLine()) {
-      long line = lines.getLineNumber();
-      Fields fields =
-          splitter.splitLine(text, declaration.multilineCells() ? lines::readLine : () -> null);
-      if (lines.wasLineTooLong()) {
+    for (Line first = readLine(); first != null; first = readLine()) {
+      List<Line> following = new ArrayList<>();
+      Fields fields = splitter.splitLine(first.text(), () -> readContinuation(following));
+      boolean isTooLong =
+          following.isEmpty()
+              ? first.isTooLong()
+              : first.isTooLong() || following.getLast().isTooLong();
+      // Only a well-formed record may span lines, so that a stray quote hides no other row.
+      if (!isStrict
+          && !following.isEmpty()
+          && (isTooLong || fields.hasOpenQuote() || !matchesHeader(fields.values()))) {
+        following.reversed().forEach(unreadLines::addFirst);
+        fields = splitter.splitLine(first.text(), () -> null);
+        isTooLong = first.isTooLong();
+      }
+      if (isTooLong) {
         return Row.createMalformed(
-            line, "the row is longer than %d characters".formatted(LineReader.MAX_LINE_LENGTH));
+            first.number(),
+            "the row is longer than %d characters".formatted(LineReader.MAX_LINE_LENGTH));
       }
       if (countUsedFields(fields.values()) > 0) {
-        return createRow(line, fields);
+        return createRow(first.number(), fields);
       }
     }
     return null;
+  }
+
+  long getHeaderLine() {
+    return headerLine;
+  }
+
+  /** Reads rows until one has a separator inside a cell, which only a quoting exporter writes. */
+  boolean findQuotedCell() throws IOException {
+    for (Row row = readRow(); row != null; row = readRow()) {
+      if (row.fields().stream().anyMatch(field -> field.indexOf(separator) >= 0)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Rejects a file with rows, if none of them has the header's structure. */
+  void requireMatchingRow() throws IOException {
+    Row first = readRow();
+    for (Row row = first; row != null; row = readRow()) {
+      if (row.error() == null) {
+        return;
+      }
+    }
+    if (first != null) {
+      throw new InvalidRecordsException(
+          name, first.line(), first.error() + "; no row matches the header");
+    }
   }
 
   @Override
@@ -107,12 +165,40 @@ final class CsvSource implements RowSource {
     lines.close();
   }
 
+  private @Nullable Line readLine() throws IOException {
+    if (!unreadLines.isEmpty()) {
+      return unreadLines.removeFirst();
+    }
+    String text = lines.readLine();
+    return text == null ? null : new Line(lines.getLineNumber(), text, lines.wasLineTooLong());
+  }
+
+  /** A strict pass reads no line again, so {@code following} keeps only its last one. */
+  private @Nullable String readContinuation(List<Line> following) throws IOException {
+    Line line = joinsLines && following.size() < MAX_LINES_PER_ROW ? readLine() : null;
+    if (line == null) {
+      return null;
+    }
+    if (isStrict) {
+      following.clear();
+    }
+    following.add(line);
+    return line.text();
+  }
+
+  private boolean hasEmptyExcess(List<String> values) {
+    return values.size() > names.size() && countUsedFields(values) <= names.size();
+  }
+
+  private boolean matchesHeader(List<String> values) {
+    return values.size() == names.size()
+        || (hasEmptyExcess(values) && declaration.trailingSeparators());
+  }
+
   private Row createRow(long line, Fields fields) {
     List<String> values = fields.values();
-    boolean hasEmptyExcess =
-        values.size() > names.size() && countUsedFields(values) <= names.size();
-    boolean matchesHeader =
-        values.size() == names.size() || (hasEmptyExcess && declaration.trailingSeparators());
+    boolean matchesHeader = matchesHeader(values);
+    boolean reportsOpenQuotes = isStrict || declaration.multilineCells();
     if (fields.hasOpenQuote() && (reportsOpenQuotes || !matchesHeader)) {
       return Row.createMalformed(
           line, declaration.multilineCells() ? "a quote is not closed" : OPEN_QUOTE);
@@ -135,9 +221,38 @@ final class CsvSource implements RowSource {
             .formatted(
                 values.size(),
                 names.size(),
-                hasEmptyExcess
+                hasEmptyExcess(values)
                     ? "name every column, including row names, or " + TRAILING_SEPARATOR_ADVICE
                     : "correct the row, or delete it if it is no record"));
+  }
+
+  private Header readHeader(Dialect dialect) throws IOException {
+    for (String text = lines.readLine(); text != null; text = lines.readLine()) {
+      if (lines.getLineNumber() == dialect.headerLine()) {
+        return splitHeader(text, dialect.separator());
+      }
+    }
+    throw new InvalidRecordsException(name, "no header in line " + dialect.headerLine());
+  }
+
+  /** Without a known column, the separator is the one that gives the most fields. */
+  private Header selectWidestHeader(String text, List<Character> separators) throws IOException {
+    List<Header> candidates = new ArrayList<>();
+    for (char candidate : separators) {
+      candidates.add(splitHeader(text, candidate));
+    }
+    Header header = Collections.max(candidates, Comparator.comparing(each -> each.fields().size()));
+    if (declaration.headerLine() == 0 && HeaderDetector.hasNumber(header.fields())) {
+      throw new InvalidRecordsException(
+          name,
+          lines.getLineNumber(),
+          "the first line has a number, so it may be a record; add a header, or declare header_line");
+    }
+    return header;
+  }
+
+  private Header splitHeader(String text, char candidate) throws IOException {
+    return new Header(createSplitter(candidate).splitLine(text, () -> null).values(), candidate);
   }
 
   private Header findHeader(List<String> columns) throws IOException {
@@ -150,11 +265,14 @@ final class CsvSource implements RowSource {
       if (text.isBlank() || lines.getLineNumber() < declaration.headerLine()) {
         continue;
       }
+      if (columns.isEmpty()) {
+        return selectWidestHeader(text, separators);
+      }
       for (char candidate : separators) {
-        List<String> fields = createSplitter(candidate).splitLine(text, () -> null).values();
-        List<String> missing = RowSource.listMissingColumns(fields, columns);
+        Header header = splitHeader(text, candidate);
+        List<String> missing = RowSource.listMissingColumns(header.fields(), columns);
         if (missing.isEmpty()) {
-          return new Header(fields, candidate);
+          return header;
         }
         if (missing.size() < fewestMissing.size()) {
           fewestMissing = missing;

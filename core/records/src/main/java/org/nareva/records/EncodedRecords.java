@@ -45,13 +45,20 @@ public final class EncodedRecords implements RecordSource, Closeable {
   private final CsvSummary summary;
   private final int[] indices;
   private final boolean groupedByPatient;
+  private final ReadMode mode;
+  private long omittedCount;
   private long lastPosition = -1;
   private long appendedCount;
 
   private EncodedRecords(
-      CsvRecords source, ScratchFile scratchFile, Path scratchDirectory, boolean groupedByPatient)
+      CsvRecords source,
+      ScratchFile scratchFile,
+      Path scratchDirectory,
+      boolean groupedByPatient,
+      ReadMode mode)
       throws IOException {
     this.groupedByPatient = groupedByPatient;
+    this.mode = mode;
     this.scratchFile = scratchFile;
     dimension = source.getDimension();
     var slots = new FeatureSlots();
@@ -61,7 +68,9 @@ public final class EncodedRecords implements RecordSource, Closeable {
           groupedByPatient
               ? PatientGrouper.groupRecords(
                   source::readPatientRows, dimension, scratchDirectory, appender)
-              : source.readRecords(appender, _ -> {});
+              : mode == ReadMode.ATTENDED
+                  ? source.readRecords(appender, _ -> {})
+                  : source.readUnattended(appender);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -86,6 +95,16 @@ public final class EncodedRecords implements RecordSource, Closeable {
    */
   public static EncodedRecords encodeFile(
       CsvRecords source, Path scratchDirectory, boolean groupedByPatient) throws IOException {
+    return encodeFile(source, scratchDirectory, groupedByPatient, ReadMode.ATTENDED);
+  }
+
+  /**
+   * If {@code mode} is unattended, no row rejects the file: records that are not grouped end at
+   * {@link #MAX_FEATURE_COUNT}.
+   */
+  public static EncodedRecords encodeFile(
+      CsvRecords source, Path scratchDirectory, boolean groupedByPatient, ReadMode mode)
+      throws IOException {
     try {
       PARSER_PERMITS.acquire();
     } catch (InterruptedException _) {
@@ -93,21 +112,27 @@ public final class EncodedRecords implements RecordSource, Closeable {
       throw new InterruptedIOException("interrupted before parsing " + source.getFile());
     }
     try {
-      return parseFile(source, scratchDirectory, groupedByPatient);
+      return parseFile(source, scratchDirectory, groupedByPatient, mode);
     } finally {
       PARSER_PERMITS.release();
     }
   }
 
   private static EncodedRecords parseFile(
-      CsvRecords source, Path scratchDirectory, boolean groupedByPatient) throws IOException {
+      CsvRecords source, Path scratchDirectory, boolean groupedByPatient, ReadMode mode)
+      throws IOException {
     var scratchFile = new ScratchFile(scratchDirectory);
     try {
-      return new EncodedRecords(source, scratchFile, scratchDirectory, groupedByPatient);
+      return new EncodedRecords(source, scratchFile, scratchDirectory, groupedByPatient, mode);
     } catch (IOException | RuntimeException e) {
       scratchFile.close();
       throw e;
     }
+  }
+
+  /** Returns the count of valid records below the one that reached {@link #MAX_FEATURE_COUNT}. */
+  public long getOmittedCount() {
+    return omittedCount;
   }
 
   public CsvSummary getSummary() {
@@ -147,6 +172,10 @@ public final class EncodedRecords implements RecordSource, Closeable {
   }
 
   private void appendRecord(EncodedRecord record, FeatureSlots slots, Path file) {
+    if (slots.getCount() > MAX_FEATURE_COUNT && !groupedByPatient && mode == ReadMode.UNATTENDED) {
+      omittedCount++;
+      return;
+    }
     if (appendedCount++ % RECORDS_PER_BLOCK == 0) {
       blockOffsets.add(scratchFile.getAppendOffset());
     }
@@ -162,7 +191,7 @@ public final class EncodedRecords implements RecordSource, Closeable {
       }
       for (int feature = 0; feature < record.getFeatureCount(); feature++) {
         int slot = slots.assignSlot(record.getIndex(feature));
-        if (slot > MAX_FEATURE_COUNT && !groupedByPatient) {
+        if (slot > MAX_FEATURE_COUNT && !groupedByPatient && mode == ReadMode.ATTENDED) {
           throw new InvalidRecordsException(
               file.toString(),
               record.getPosition(),

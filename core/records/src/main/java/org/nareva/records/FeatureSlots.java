@@ -15,6 +15,10 @@ public final class FeatureSlots {
     return Arrays.copyOf(indices, count);
   }
 
+  public int getCount() {
+    return count;
+  }
+
   /** Returns the slot of a positive {@code index}, assigning the next one if it has none. */
   public int assignSlot(int index) {
     int position = findPosition(index);

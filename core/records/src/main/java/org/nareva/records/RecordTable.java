@@ -11,9 +11,10 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.nareva.records.HeaderDetector.Verdict;
 import org.nareva.records.RowSource.Row;
 import org.nareva.records.SkippedRow.Kind;
 
@@ -26,6 +27,8 @@ final class RecordTable implements Closeable {
   private static final String SECOND_HEADER =
       "the row is a second header with other names or another order; use one header in the whole"
           + " file";
+  private static final String BELOW_SECOND_HEADER =
+      "the row is below a second header with other names";
 
   /**
    * A column that the header must have.
@@ -50,7 +53,12 @@ final class RecordTable implements Closeable {
   private final List<TypedColumn> columns = new ArrayList<>();
   private final NumberColumns numbers;
   private final PatientIds ids;
-  private final @Nullable LabelParser labels;
+
+  /** The declared rules of other columns than those whose invalid cell skips its row anyway. */
+  private final List<TypedColumn> filters = new ArrayList<>();
+
+  /** Null if no row can be a header, as in a snapshot. */
+  private final @Nullable HeaderDetector headers;
 
   /** The patient id's field, even if no column selects it; -1 if the header has none. */
   private final int idField;
@@ -60,24 +68,24 @@ final class RecordTable implements Closeable {
   /** Below a header that reorders the first one: each name's field. Otherwise null. */
   private @Nullable List<Integer> fieldOrder;
 
+  private boolean isBelowOtherHeader;
+
   private RecordTable(
-      String inputName,
+      RecordsInput input,
       RowSource source,
       Declaration declaration,
       @Nullable RecordSchema schema,
       List<Column> selected,
       ReadMode mode)
       throws InvalidRecordsException {
-    this.inputName = inputName;
+    inputName = input.getName();
     this.source = source;
     this.mode = mode;
     names = source.getNames().stream().map(CellText::normalizeColumnName).toList();
-    int encoding = schema == null ? RecordSchema.LATEST_ENCODING : schema.encoding();
-    numbers = new NumberColumns(source, declaration, encoding);
+    numbers = new NumberColumns(source, declaration, getEncoding(schema));
     var context =
         new TypedColumn.Context(source, numbers, mode, declaration.equals(Declaration.SNAPSHOT));
     ids = new PatientIds(declaration);
-    labels = schema == null ? null : new LabelParser(schema);
     String id =
         schema != null
             ? schema.patientId()
@@ -87,7 +95,7 @@ final class RecordTable implements Closeable {
                 .findFirst()
                 .orElse(null);
     idName = id == null ? "" : id;
-    idField = id == null ? -1 : names.indexOf(CellText.normalizeColumnName(id));
+    idField = findField(id);
     List<String> expected = new ArrayList<>(selected.stream().map(Column::name).toList());
     // Records to be scored may lack the label and the id. Any other declared name is a typo.
     expected.addAll(
@@ -99,24 +107,95 @@ final class RecordTable implements Closeable {
       throw new InvalidRecordsException(inputName, "the header lacks the columns " + missing);
     }
     for (Column column : selected) {
-      String name = CellText.normalizeColumnName(column.name());
-      CodeSystem system = schema == null ? null : schema.findCodeSystem(name).orElse(null);
-      try {
-        if (names.indexOf(name) != names.lastIndexOf(name)) {
-          throw new InvalidCellException("the header has it twice");
-        }
-        columns.add(
-            new TypedColumn(
-                column,
-                names.indexOf(name),
-                declaration.getRules(name),
-                CellEncoding.create(encoding, system),
-                context));
-      } catch (InvalidCellException e) {
-        throw new InvalidRecordsException(
-            inputName, "column \"%s\": %s".formatted(column.name(), e.getMessage()));
+      columns.add(createColumn(column, declaration, schema, context));
+    }
+    addFilters(declaration, input instanceof StoredExport export ? export.firstSchema() : schema);
+    if (source.isTyped() || context.isSnapshot()) {
+      headers = null;
+    } else if (input instanceof StoredExport export && mode == ReadMode.UNATTENDED) {
+      headers = createSharedDetector(export);
+    } else {
+      headers = new HeaderDetector(names, columns, idField, ids, schema);
+    }
+  }
+
+  private TypedColumn createColumn(
+      Column column,
+      Declaration declaration,
+      @Nullable RecordSchema schema,
+      TypedColumn.Context context)
+      throws InvalidRecordsException {
+    String name = CellText.normalizeColumnName(column.name());
+    CodeSystem system = schema == null ? null : schema.findCodeSystem(name).orElse(null);
+    try {
+      if (names.indexOf(name) != names.lastIndexOf(name)) {
+        throw new InvalidCellException("the header has it twice");
+      }
+      return new TypedColumn(
+          column,
+          names.indexOf(name),
+          declaration.getRules(name),
+          CellEncoding.create(getEncoding(schema), system),
+          context);
+    } catch (InvalidCellException e) {
+      throw new InvalidRecordsException(
+          inputName, "column \"%s\": %s".formatted(column.name(), e.getMessage()));
+    }
+  }
+
+  /** Returns a column that only tests cells: any doubtful one is invalid, and none is counted. */
+  private TypedColumn createCheck(
+      Column column, Declaration declaration, @Nullable RecordSchema schema)
+      throws InvalidRecordsException {
+    var parser = new NumberColumns(source, declaration, getEncoding(schema));
+    return createColumn(
+        column,
+        declaration,
+        schema,
+        new TypedColumn.Context(source, parser, ReadMode.ATTENDED, /* isSnapshot= */ false));
+  }
+
+  private static int getEncoding(@Nullable RecordSchema schema) {
+    return schema == null ? RecordSchema.LATEST_ENCODING : schema.encoding();
+  }
+
+  private int findField(@Nullable String name) {
+    return name == null ? -1 : names.indexOf(CellText.normalizeColumnName(name));
+  }
+
+  /** A declared rule, such as one for consent, excludes a row whichever columns are selected. */
+  private void addFilters(Declaration declaration, @Nullable RecordSchema schema)
+      throws InvalidRecordsException {
+    List<Column> features =
+        schema == null ? List.of() : CsvRecords.listColumns(schema, /* hasLabel= */ false);
+    for (String name : new TreeSet<>(declaration.columns().keySet())) {
+      Declaration.ColumnRules rules = declaration.getRules(name);
+      int field = findField(name);
+      if (field >= 0
+          && (rules.hasRange() || !rules.values().isEmpty())
+          && columns.stream().noneMatch(each -> each.fieldIndex == field && each.enforcesRules())) {
+        Column column =
+            features.stream()
+                .filter(each -> findField(each.name()) == field)
+                .findFirst()
+                .orElse(new Column(name, rules.resolveType()));
+        filters.add(createCheck(column, declaration, schema));
       }
     }
+  }
+
+  /** Returns a detector that ignores the selected columns, so that all tasks read the same rows. */
+  private HeaderDetector createSharedDetector(StoredExport export) throws InvalidRecordsException {
+    RecordSchema schema = export.firstSchema();
+    List<TypedColumn> checks = new ArrayList<>();
+    if (schema != null) {
+      for (Column column : CsvRecords.listColumns(schema, /* hasLabel= */ true)) {
+        if (findField(column.name()) >= 0) {
+          checks.add(createCheck(column, export.declaration(), schema));
+        }
+      }
+    }
+    return new HeaderDetector(names, checks, findField(export.layout().patientId()), ids, schema);
   }
 
   /** Reads the header. Without a {@code schema}, only {@code columns} can name a patient id. */
@@ -134,24 +213,54 @@ final class RecordTable implements Closeable {
     RowSource source =
         openSource(input, declaration, columns.stream().map(Column::name).toList(), mode);
     try {
-      return new RecordTable(input.getName(), source, declaration, schema, columns, mode);
+      return new RecordTable(input, source, declaration, schema, columns, mode);
     } catch (IOException | RuntimeException e) {
       source.close();
       throw e;
     }
   }
 
+  /** {@code columns} identify the header of a CSV file that no import has stored. */
   static RowSource openSource(
       RecordsInput input, Declaration declaration, List<String> columns, ReadMode mode)
       throws IOException {
+    boolean isStrict = mode == ReadMode.ATTENDED || declaration.equals(Declaration.SNAPSHOT);
     return switch (input) {
       case RecordsInput.Query query -> new JdbcSource(query);
-      case RecordsInput.File(Path path) -> openFile(path, declaration, columns, mode);
+      case RecordsInput.File(Path path) ->
+          openFile(
+              path,
+              path,
+              lines -> new CsvSource(input.getName(), lines, declaration, columns, isStrict, null));
+      case StoredExport export -> {
+        StoredExport.Layout layout = export.layout();
+        if (layout.problem() != null) {
+          throw new InvalidRecordsException(
+              export.getName(), "its import found no table: " + layout.problem());
+        }
+        yield layout.isSpooled()
+            ? new SpooledSource(export.getDataPath())
+            : openFile(
+                export.getDataPath(),
+                Path.of(export.getName()),
+                lines ->
+                    new CsvSource(
+                        export.getName(),
+                        lines,
+                        declaration,
+                        List.of(),
+                        isStrict || layout.isJudged(),
+                        layout.dialect()));
+      }
     };
   }
 
-  private static RowSource openFile(
-      Path path, Declaration declaration, List<String> columns, ReadMode mode) throws IOException {
+  private interface CsvOpener {
+    CsvSource openSource(LineReader lines) throws IOException;
+  }
+
+  /** Messages name {@code original}. */
+  private static RowSource openFile(Path path, Path original, CsvOpener opener) throws IOException {
     if (!Files.readAttributes(path, BasicFileAttributes.class).isRegularFile()) {
       throw new InvalidRecordsException(
           path, "expected a regular file, not a directory or a pipe; save the records to a file");
@@ -167,8 +276,8 @@ final class RecordTable implements Closeable {
         return new ParquetSource(path);
       }
       var lines =
-          new LineReader(magic.startsWith("\u001f\u008b") ? new GzipInput(path, input) : input);
-      return new CsvSource(path.toString(), lines, declaration, columns, mode == ReadMode.ATTENDED);
+          new LineReader(magic.startsWith("\u001f\u008b") ? new GzipInput(original, input) : input);
+      return opener.openSource(lines);
     } catch (IOException | RuntimeException e) {
       input.close();
       throw e;
@@ -187,6 +296,7 @@ final class RecordTable implements Closeable {
   void skipUnusedFields() {
     var fieldIndices = new BitSet();
     columns.forEach(column -> fieldIndices.set(column.fieldIndex));
+    filters.forEach(column -> fieldIndices.set(column.fieldIndex));
     if (idField >= 0) {
       fieldIndices.set(idField);
     }
@@ -211,7 +321,12 @@ final class RecordTable implements Closeable {
     for (Row row = source.readRow(); row != null; row = source.readRow()) {
       if (row.error() != null) {
         rejectRow(new SkippedRow(row.line(), Kind.MALFORMED, null, row.error()), skippedRows);
-      } else if (source.isTyped() || hasNumber(row) || !handleHeader(row, skippedRows)) {
+      } else if (headers == null || !handleHeader(row, headers, skippedRows)) {
+        if (isBelowOtherHeader) {
+          skippedRows.accept(
+              new SkippedRow(row.line(), Kind.SECOND_HEADER, null, BELOW_SECOND_HEADER));
+          continue;
+        }
         if (row.hasOpenQuote()) {
           summary.addAlert("line " + row.line() + ": " + CsvSource.OPEN_QUOTE);
         }
@@ -248,8 +363,12 @@ final class RecordTable implements Closeable {
     String name = idName;
     numbers.startRow();
     try {
-      if (idField >= 0 && !isMissing(row.fields().get(idField))) {
+      if (idField >= 0 && !HeaderDetector.isMissing(row.fields().get(idField))) {
         ids.requirePattern(row.fields().get(idField));
+      }
+      for (TypedColumn filter : filters) {
+        name = filter.name;
+        var _ = filter.readCell(row);
       }
       for (int index = 0; index < cells.length; index++) {
         name = columns.get(index).name;
@@ -267,76 +386,22 @@ final class RecordTable implements Closeable {
     visitor.visitRow(row.line(), cells, row.fields());
   }
 
-  private static boolean isMissing(String cell) {
-    return CellEncodingV2.isMissing(CellEncodingV2.foldCase(cell.strip()));
-  }
-
-  private static boolean hasNumber(Row row) {
-    for (String field : row.fields()) {
-      if (NumberColumns.countPlainDecimals(field) >= 0) {
+  /** Returns whether {@code row} is a header, which changes how the rows below it are read. */
+  private boolean handleHeader(Row row, HeaderDetector detector, Consumer<SkippedRow> skippedRows)
+      throws InvalidRecordsException {
+    Verdict verdict = detector.classifyRow(row);
+    if (verdict == Verdict.RECORD) {
+      return false;
+    }
+    if (verdict == Verdict.SAME_NAMES) {
+      fieldOrder = detector.findFieldOrder(row);
+      isBelowOtherHeader = false;
+      if (fieldOrder == null || mode == ReadMode.UNATTENDED) {
         return true;
       }
     }
-    return false;
-  }
-
-  /**
-   * Returns whether a row without a number is a header: two of its cells are the first header's
-   * names, or cannot be values of their columns. Rows below another header would be misread.
-   */
-  private boolean handleHeader(Row row, Consumer<SkippedRow> skippedRows)
-      throws InvalidRecordsException {
-    // A concatenated file's byte order mark precedes the quote of its first name.
-    List<String> cells =
-        row.fields().stream()
-            .map(field -> CellText.normalizeColumnName(field.replace("\"", "")))
-            .toList();
-    if (cells.equals(names)) {
-      fieldOrder = null;
-      return true;
-    }
-    // Its id field holds a column name, so this is no patient's row and may affect the next ones.
-    if (mode == ReadMode.UNATTENDED
-        && Set.copyOf(cells).size() == names.size()
-        && Set.copyOf(names).containsAll(cells)) {
-      fieldOrder = names.stream().map(cells::indexOf).toList();
-      return true;
-    }
-    long nameCount = 0;
-    for (int index = 0; index < cells.size(); index++) {
-      String cell = cells.get(index);
-      if (!cell.isEmpty() && (names.contains(cell) || isWordInTypedField(row, index))) {
-        nameCount++;
-      }
-    }
-    if (nameCount < 2
-        || columns.stream().anyMatch(column -> cells.get(column.fieldIndex).isEmpty())) {
-      return false;
-    }
+    isBelowOtherHeader |= verdict == Verdict.OTHER_HEADER;
     rejectRow(new SkippedRow(row.line(), Kind.SECOND_HEADER, null, SECOND_HEADER), skippedRows);
     return true;
-  }
-
-  private boolean isWordInTypedField(Row row, int fieldIndex) {
-    String field = row.fields().get(fieldIndex);
-    try {
-      if (fieldIndex == idField) {
-        ids.requirePattern(field);
-      }
-      for (TypedColumn column : columns) {
-        if (column.fieldIndex == fieldIndex
-            && column.type == ColumnType.NUMBER
-            && Character.isLetter(field.strip().charAt(0))) {
-          column.normalizeCell(field);
-        } else if (column.fieldIndex == fieldIndex
-            && column.type == ColumnType.LABEL
-            && labels != null) {
-          labels.parseLabel(field);
-        }
-      }
-      return false;
-    } catch (InvalidCellException _) {
-      return !isMissing(field);
-    }
   }
 }

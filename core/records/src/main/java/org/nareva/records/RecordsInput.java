@@ -5,7 +5,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Where records are read from. */
-public sealed interface RecordsInput {
+public sealed interface RecordsInput permits RecordsInput.File, RecordsInput.Query, StoredExport {
   /** Returns the name for messages, which holds no secret. */
   String getName();
 

@@ -14,7 +14,7 @@ public record SkippedRow(
   public enum Kind {
     /** A wrong field count or an open quote. */
     MALFORMED,
-    /** It has other names. An unattended pass still applies the previous header below it. */
+    /** It has other names, or it is below such a row. */
     SECOND_HEADER,
     INVALID_LABEL,
     INVALID

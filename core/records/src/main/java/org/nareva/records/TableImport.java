@@ -90,8 +90,8 @@ public final class TableImport {
   /**
    * Fills the empty {@code directory}, and passes the row count to {@code progress} meanwhile.
    *
-   * @throws InvalidRecordsException if the export is rejected. An unattended import by patient is
-   *     rejected for no row's content.
+   * @throws InvalidRecordsException if the export is rejected. An unattended import is rejected for
+   *     no row's content.
    */
   public static Result importTable(
       RecordsInput input,
@@ -101,11 +101,6 @@ public final class TableImport {
       Path directory,
       LongConsumer progress)
       throws IOException {
-    if (mode == ReadMode.UNATTENDED && declaration.multilineCells()) {
-      throw new InvalidRecordsException(
-          input.getName(),
-          "with multiline_cells, one stray quote could hide other patients' rows, so only 'nareva records import' reads the file");
-    }
     Result result;
     try (Writer tableWriter = openWriter(directory.resolve(Snapshot.TABLE_NAME));
         Writer skippedWriter = openWriter(directory.resolve(Snapshot.SKIPPED_ROWS_NAME));
@@ -126,6 +121,16 @@ public final class TableImport {
       HeldOutTable.writeUnlabelled(result.snapshot(), evaluation.schema());
     }
     return result;
+  }
+
+  /** Returns the names that identify the header of the first task's export. */
+  static List<String> listRequiredNames(Target target) {
+    return switch (target) {
+      case Target.BuiltIn(RecordSchema schema, boolean isByPatient) ->
+          listModelColumns(schema, isByPatient).stream().map(Column::name).toList();
+      case Target.OwnTrainer own -> List.of(own.patientId());
+      default -> throw new IllegalArgumentException("the first task trains a model: " + target);
+    };
   }
 
   private static boolean holdsOutPatients(Target target) {
@@ -159,13 +164,7 @@ public final class TableImport {
           case Target.Query query -> copyQueryColumns(query);
         };
     String problem = summary.findProblem().orElse(null);
-    boolean isByPatient =
-        switch (target) {
-          case Target.BuiltIn builtIn -> builtIn.isByPatient();
-          case Target.Query query -> query.patientId() != null;
-          default -> true;
-        };
-    if (problem != null && (mode == ReadMode.ATTENDED || !isByPatient)) {
+    if (problem != null && mode == ReadMode.ATTENDED) {
       throw new InvalidRecordsException(input.getName(), problem);
     }
     var manifest =
@@ -188,10 +187,8 @@ public final class TableImport {
     return new Result(Snapshot.write(directory, manifest), profiles);
   }
 
-  /** Returns the dialect. */
-  private String copyModelColumns(RecordSchema schema, boolean isByPatient) throws IOException {
+  private static List<Column> listModelColumns(RecordSchema schema, boolean isByPatient) {
     List<Column> columns = CsvRecords.listColumns(schema, /* hasLabel= */ true);
-    int labelIndex = columns.size() - 1;
     if (isByPatient) {
       columns.add(new Column(Objects.requireNonNull(schema.patientId()), ColumnType.PATIENT_ID));
       RowSource.listMissingColumns(
@@ -199,6 +196,13 @@ public final class TableImport {
               List.copyOf(schema.listSubgroups().keySet()))
           .forEach(name -> columns.add(new Column(name, ColumnType.CATEGORY)));
     }
+    return columns;
+  }
+
+  /** Returns the dialect. */
+  private String copyModelColumns(RecordSchema schema, boolean isByPatient) throws IOException {
+    List<Column> columns = listModelColumns(schema, isByPatient);
+    int labelIndex = schema.listFeatureColumns().size();
     columns.forEach(column -> profiles.add(new ColumnProfile(column)));
     try (var table = RecordTable.open(input, declaration, schema, columns, mode)) {
       table.skipUnusedFields();

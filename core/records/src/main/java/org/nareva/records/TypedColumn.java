@@ -100,6 +100,11 @@ final class TypedColumn {
     }
   }
 
+  /** Returns whether a cell outside the declared values or range makes its row invalid. */
+  boolean enforcesRules() {
+    return !isLenient && type != ColumnType.TEXT;
+  }
+
   /** As {@link #normalizeCell}. In a lenient column, an invalid cell is a missing value. */
   String readCell(RowSource.Row row) throws InvalidCellException {
     try {

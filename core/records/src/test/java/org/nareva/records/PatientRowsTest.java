@@ -151,13 +151,14 @@ class PatientRowsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a line with new names may be a patient's row, which must not affect the others",
-      withExceptions = MultipleFailuresError.class)
   void readsNoRowByTheWrongHeader() throws IOException {
-    List<String> ids = readIds("mrn,code,label\n1,A,1\ndx,patient,label\n470,2,0\n");
+    assertThat(readIds("mrn,code,label\n1,A,1\ndx,patient,label\n470,2,0\nmrn,code,label\n3,A,1"))
+        .containsExactly("1", "3");
+  }
 
-    assertSoftly(softly -> softly.assertThat(ids).doesNotContain("470"));
+  @Test
+  void patientsRowThatResemblesAHeaderHidesNoOtherRow() throws IOException {
+    assertThat(readIds("mrn,code,label\n1,A,1\nx7,code,label\n2,A,0\n")).containsExactly("1", "2");
   }
 
   @Test
@@ -168,22 +169,13 @@ class PatientRowsTest {
 
   @Test
   @ExpectedToFail(
-      value = "a row between two stray quotes has the same bytes",
+      value =
+          "unless a command has seen quoted cells, a row between two stray quotes has the same bytes",
       withExceptions = MultipleFailuresError.class)
   void lineOfAnUndeclaredMultilineCellIsNoRecord() throws IOException {
     List<String> ids = readIds("mrn,code,label,note\n9,A,1,\"copied:\n1,B,0,x\nend\"\n");
 
     assertSoftly(softly -> softly.assertThat(ids).containsExactly("9"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a row that an unquoted separator has shifted has the same bytes",
-      withExceptions = MultipleFailuresError.class)
-  void readsRowsThatAllEndWithAnUndeclaredSeparator() throws IOException {
-    List<String> ids = readIds("mrn,code,label\n1,A,1,\n2,B,0,\n");
-
-    assertSoftly(softly -> softly.assertThat(ids).containsExactly("1", "2"));
   }
 
   private static List<String> createCells(Random random, String id, int fragmentCount) {

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -168,6 +169,75 @@ class TableImportTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      textBlock =
+          """
+          columns.consent.values = ["given"] ~ 1
+          columns.age.min = 18               ~ 1
+          columns.consent.missing = ["no"]   ~ 2
+          """)
+  void declaredRuleOfAnUnselectedColumnSkipsItsRow(String declaration, int expectedCount)
+      throws IOException {
+    Snapshot snapshot =
+        importText("H,consent,age/1,a,2,I10,1,given,70/2,a,3,I10,0,no,9", declaration);
+
+    assertThat(readRows(snapshot)).hasSize(expectedCount).first().isEqualTo("1,a,2,I10,1,1");
+  }
+
+  @Test
+  void queryReadsTheHeaderAndTheRulesOfItsImport() throws IOException {
+    String text =
+        """
+        Sorted by;mrn
+        mrn;ward;stay;dx;label;lab;lab2
+        1;a;2;I10 J9;1;70,5;1
+        p2;a;;I10;no;high;low
+        3;a;2;X;1;1;1
+        """;
+    Path declaration =
+        Files.writeString(directory.resolve("records.toml"), "columns.dx.values = ['I10', 'J9']");
+    StoredExport export =
+        StoredExport.storeTable(
+            new RecordsInput.File(Files.writeString(directory.resolve("export"), text)),
+            TARGET,
+            new StoredExport.Request(declaration, SCHEMA, "mrn", ReadMode.ATTENDED, null),
+            Files.createDirectory(directory.resolve("stored")));
+    Files.delete(declaration);
+
+    assertThat(queryNumbers(export)).containsExactly("1,1", "p2,p2");
+    assertThat(queryNumbers(export, "lab", "lab2")).containsExactly("1,70.5,1,1", "p2,,,p2");
+    assertThatThrownBy(() -> queryNumbers(export, "high")).hasMessageContaining("lacks");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      textBlock =
+          """
+          Report/mrn;lab/1;2 ~ 1,2,1
+          mrn,lab/3,4,5      ~ line 2: the row has 3 fields
+          1,lab/2,3          ~ the first line has a number
+          """)
+  void ownTrainersCopyIsATableOnlyWithAValidStructure(String text, String expected)
+      throws IOException {
+    Path stored = Files.createDirectory(directory.resolve("stored"));
+    Path copy = Files.writeString(stored.resolve("copy"), text.replace('/', '\n'));
+
+    var request =
+        new StoredExport.Request(
+            directory.resolve("absent"), null, "mrn", ReadMode.UNATTENDED, null);
+    StoredExport.describeCopy("export", copy, request, stored);
+
+    StoredExport export = StoredExport.read(stored, null);
+    if (export.layout().problem() == null) {
+      assertThat(queryNumbers(export, "lab")).containsExactly(expected);
+    } else {
+      assertThatThrownBy(() -> queryNumbers(export, "lab")).hasMessageContaining(expected);
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void unattendedImportRaisesAnAlertForAnOpenQuote(boolean isByPatient) throws IOException {
     String text = "mrn,ward,stay,dx,label,note\n1,a,2,I10,1,\"copied:\n2,a,3,I10,0,x\"\n";
@@ -297,6 +367,22 @@ class TableImportTest {
     assertThatThrownBy(() -> importFile(file, Declaration.NONE))
         .isInstanceOf(InvalidRecordsException.class)
         .hasMessageContaining(expected);
+  }
+
+  private List<String> queryNumbers(StoredExport export, String... names) throws IOException {
+    var columns = new QueryColumns(Map.of(), List.of());
+    for (String name : names) {
+      var _ = columns.createNumberReader(name);
+    }
+    return readRows(
+        TableImport.importTable(
+                export,
+                export.declaration(),
+                new Target.Query(columns, "mrn"),
+                ReadMode.UNATTENDED,
+                Files.createTempDirectory(directory, "snapshot"),
+                _ -> {})
+            .snapshot());
   }
 
   private static byte[] compressText(String text) throws IOException {

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.nareva.config.NodeConfig;
@@ -20,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One task after the first at a site. Its thread imports the records and runs the trainer's trial,
+ * One task after the first at a site. Its thread derives its snapshot and runs the trainer's trial,
  * as a start of the site does for the first task, and then watches those records.
  */
 final class JoinedTask implements AutoCloseable {
@@ -61,6 +62,11 @@ final class JoinedTask implements AutoCloseable {
     return rule;
   }
 
+  /** Returns whether the policy still has the rule under which the site joined. */
+  boolean hasRule() {
+    return first.policyMonitor().findTaskRule(task.getId()).equals(Optional.of(rule));
+  }
+
   SiteContext getContext() {
     SiteContext context = prepared;
     return context == null ? first.withoutTask(Readiness.TASK_UNAVAILABLE) : context;
@@ -85,7 +91,7 @@ final class JoinedTask implements AutoCloseable {
   private void runTask() {
     var backoff = new ExponentialBackoff(FIRST_RETRY_DELAY, TrainerTrial.MAX_RETRY_DELAY);
     try {
-      while (!tryPreparation()) {
+      while (!hasRule() || !tryPreparation()) {
         firstAttempt.countDown();
         backoff.sleep();
       }
@@ -94,7 +100,7 @@ final class JoinedTask implements AutoCloseable {
     } finally {
       firstAttempt.countDown();
     }
-    getContext().snapshotWatcher().ifPresent(SnapshotWatcher::run);
+    getContext().snapshotWatcher().ifPresent(watcher -> watcher.watchRecords(this::hasRule));
   }
 
   /**

@@ -334,6 +334,7 @@ public final class SiteNode implements AutoCloseable {
       try {
         SpendRecovery.reconcileLedger(site, closedRound);
         site.trialUpload().startIfPending(site);
+        tasks.leaveRefusedTasks();
         tasks.getContext(site.subscription().getView().getTask()).updateCheckIn();
       } catch (IOException | RuntimeException _) {
         // The next round's worker reports the failure.
@@ -385,6 +386,7 @@ public final class SiteNode implements AutoCloseable {
 
   private void deleteEndedTasks(RoundTask task) {
     try {
+      tasks.leaveRefusedTasks();
       if (task.getOpenTaskIdsCount() > 0) {
         tasks.retainTasks(task.getOpenTaskIdsList());
       }

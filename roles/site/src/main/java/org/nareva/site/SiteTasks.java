@@ -53,9 +53,7 @@ final class SiteTasks implements AutoCloseable {
   synchronized boolean isCurrent(SiteContext context) {
     String id = context.config().getRoster().getTaskId();
     JoinedTask joined = tasksById.get(id);
-    return id.equals(Task.FIRST_ID)
-        || (joined != null
-            && first.policyMonitor().findTaskRule(id).equals(Optional.of(joined.getRule())));
+    return id.equals(Task.FIRST_ID) || (joined != null && joined.hasRule());
   }
 
   synchronized Optional<SiteContext> findReadyContext(String taskId) {
@@ -78,9 +76,32 @@ final class SiteTasks implements AutoCloseable {
     TaskDirectories.deleteOthers(first.config(), ids);
   }
 
+  /**
+   * Deletes the copies of records of the tasks that have lost their rule or their operator.
+   * Requires that no round runs.
+   */
+  synchronized void leaveRefusedTasks() throws IOException {
+    for (JoinedTask joined : List.copyOf(tasksById.values())) {
+      Task task = joined.getTask();
+      if (first.policyMonitor().findTaskRule(task.getId()).isEmpty() || !isAuthorized(task)) {
+        leaveTask(task.getId());
+        TaskDirectories.deleteSnapshot(first.config(), task.getId());
+      }
+    }
+  }
+
   @Override
   public synchronized void close() {
     Set.copyOf(tasksById.keySet()).forEach(this::leaveTask);
+  }
+
+  private boolean isAuthorized(Task task) {
+    try {
+      var _ = TaskDefinitions.verify(task.signed(), first.config().getRoster());
+      return true;
+    } catch (RefusedException | ConfigException _) {
+      return false;
+    }
   }
 
   private void leaveTask(String id) {

@@ -5,20 +5,18 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.nareva.cli.common.Output;
-import org.nareva.config.ConfigException;
 import org.nareva.config.NodeConfig;
-import org.nareva.config.Task;
 import org.nareva.records.ColumnProfile;
 import org.nareva.records.RecordsInput;
 import org.nareva.records.Snapshot;
 import org.nareva.records.TableImport;
+import org.nareva.site.records.RecordsImport;
 import org.nareva.site.records.SnapshotStore;
-import org.nareva.site.records.TaskDirectories;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -30,7 +28,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "import",
     description =
-        "Check an export, and make it the site's snapshot. A running site switches to it. A failed import changes nothing.")
+        "Check an export, and make it the records of all the site's tasks. A running site switches to it. A failed import changes nothing.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ImportCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
@@ -56,20 +54,27 @@ final class ImportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     NodeConfig config = NodeConfig.load(configPath);
-    var store = new SnapshotStore(config);
-    RecordsInput input = createInput(store.getSource());
+    Optional<RecordsInput> input = createInput();
     requireOwnDirectory(config.getDataDirectory());
     PrintWriter err = spec.commandLine().getErr();
-    TableImport.Result result =
-        store.importAttended(
+    RecordsImport.Result result =
+        RecordsImport.importRecords(
+            config,
             input,
             rowCount -> {
               err.println(rowCount + " rows read");
               err.flush();
             });
+    result.warnings().forEach(warning -> err.println(Output.toSingleLine(warning)));
+    result.first().ifPresent(first -> printResult(first, new SnapshotStore(config).getLink()));
+    return ExitCode.OK;
+  }
+
+  private void printResult(TableImport.Result result, Path link) {
+    PrintWriter err = spec.commandLine().getErr();
     Snapshot.Manifest manifest = result.snapshot().manifest();
     for (String warning : manifest.warnings()) {
-      err.println(Output.toSingleLine(input.getName() + ": " + warning));
+      err.println(Output.toSingleLine(manifest.source() + ": " + warning));
     }
     PrintWriter out = spec.commandLine().getOut();
     out.println("Format: " + manifest.dialect());
@@ -83,53 +88,21 @@ final class ImportCommand implements Callable<Integer> {
               ? ""
               : ", which " + Snapshot.SKIPPED_ROWS_NAME + " lists");
     }
-    out.println("Snapshot: " + store.getLink());
-    importForTasks(config, input);
-    return ExitCode.OK;
+    out.println("Snapshot: " + link);
   }
 
-  /** Each task has its own snapshot, of its own columns. */
-  private void importForTasks(NodeConfig config, RecordsInput input) throws IOException {
-    List<String> failures = new ArrayList<>();
-    for (Task task : TaskDirectories.listTasks(config)) {
-      NodeConfig selected = config.selectTask(task);
-      var store = new SnapshotStore(selected);
-      if (selected.getRoster().getSettings().records() == null
-          && selected.getTrainer().isEmpty()
-          && !selected.getRoster().getTaskKind().isOneRound()) {
-        continue; // The site has left this task, or declines it.
-      }
-      try {
-        boolean sharesSource = selected.getRecords().equals(config.getRecords());
-        var _ =
-            store.importAttended(
-                sharesSource ? input : new RecordsInput.File(store.getSource()), _ -> {});
-        spec.commandLine()
-            .getOut()
-            .println("Snapshot of task " + task.getId() + ": " + store.getLink());
-      } catch (IOException | ConfigException failure) {
-        // Its previous snapshot may hold withdrawn patients.
-        store.deleteSnapshot();
-        failures.add("task " + task.getId() + " now has no records: " + failure.getMessage());
-      }
-    }
-    if (!failures.isEmpty()) {
-      throw new IllegalArgumentException(String.join("; ", failures));
-    }
-  }
-
-  private RecordsInput createInput(Path configuredSource) throws IOException {
+  private Optional<RecordsInput> createInput() throws IOException {
     if (source == null || !source.startsWith("jdbc:")) {
       if (query != null || database.isGiven()) {
         throw new IllegalArgumentException(
             "--query, --user and --password-file need a JDBC URL as SOURCE");
       }
-      return new RecordsInput.File(source == null ? configuredSource : Path.of(source));
+      return Optional.ofNullable(source).map(path -> new RecordsInput.File(Path.of(path)));
     }
     if (query == null) {
       throw new IllegalArgumentException("a JDBC URL needs --query");
     }
-    return database.createQuery(source, query);
+    return Optional.of(database.createQuery(source, query));
   }
 
   /** Only its owner can read a snapshot. */

@@ -8,6 +8,7 @@ import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.nareva.records.Snapshot;
 import org.nareva.storage.DurableFiles;
 
@@ -17,10 +18,17 @@ final class RecordsCopy {
 
   private RecordsCopy() {}
 
-  /** Keeps a link below {@code source} as a link, since its target may be the node's key. */
-  static Snapshot copyRecords(Path source, Path name, Path dataDirectory, Path directory)
+  /**
+   * Keeps a link below {@code source} as a link, since its target may be the node's key.
+   *
+   * @param sourceName for messages
+   * @param configuredPath whose last name the copy gets
+   */
+  static Snapshot copyRecords(
+      Path source, String sourceName, Path configuredPath, Path dataDirectory, Path directory)
       throws IOException {
     Path root = source.toRealPath();
+    Path name = Objects.requireNonNull(configuredPath.toAbsolutePath().normalize().getFileName());
     Path target = Files.createDirectory(directory.resolve(DIRECTORY_NAME)).resolve(name);
     Files.walkFileTree(
         root,
@@ -51,8 +59,13 @@ final class RecordsCopy {
             Path copy = target.resolve(root.relativize(path));
             if (attributes.isSymbolicLink()) {
               Path linked = path.resolveSibling(Files.readSymbolicLink(path)).normalize();
+              // A relative link stays inside a copy of this copy.
               Files.createSymbolicLink(
-                  copy, linked.startsWith(root) ? target.resolve(root.relativize(linked)) : linked);
+                  copy,
+                  linked.startsWith(root)
+                      ? Path.of(".")
+                          .resolve(Objects.requireNonNull(path.getParent()).relativize(linked))
+                      : linked);
             } else if (attributes.isRegularFile()) {
               Files.copy(path, copy);
             }
@@ -63,7 +76,7 @@ final class RecordsCopy {
         directory,
         new Snapshot.Manifest(
             Snapshot.FORMAT,
-            source.toString(),
+            sourceName,
             "unchanged copy",
             directory.relativize(target).toString(),
             Map.of(),

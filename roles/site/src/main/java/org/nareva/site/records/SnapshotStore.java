@@ -2,44 +2,26 @@ package org.nareva.site.records;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.LongConsumer;
 import org.nareva.config.ConfigException;
 import org.nareva.config.NodeConfig;
-import org.nareva.config.PrivacyUnit;
 import org.nareva.config.RecordsConfig;
-import org.nareva.config.Settings;
-import org.nareva.config.TaskKind;
-import org.nareva.records.Declaration;
 import org.nareva.records.InvalidRecordsException;
 import org.nareva.records.ReadMode;
-import org.nareva.records.RecordSchema;
 import org.nareva.records.RecordsInput;
 import org.nareva.records.Snapshot;
-import org.nareva.records.TableImport;
-import org.nareva.records.TableImport.Target;
+import org.nareva.site.ledger.Ledger;
 import org.nareva.storage.DurableFiles;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
- * A site's snapshot, to which {@code records/current} in its data directory links. An import fills
- * a new directory, replaces the link atomically, and then deletes the previous snapshot, which may
- * hold withdrawn patients.
+ * Provides one task's snapshot of the site's newest {@linkplain Generations generation}. The first
+ * task's is part of that generation. Any other task's is derived from the generation's stored
+ * export whenever it is opened, and no row of that export can make that fail.
  */
 public class SnapshotStore {
-  private static final String LINK_NAME = "current";
-  private static final String SNAPSHOT_PREFIX = "snapshot-";
-  private static final String STAMP_NAME = "source-stamp.json";
-  private static final JsonMapper JSON = new JsonMapper();
-
   /** Imports into a temporary directory, so that a check changes no site's snapshot. */
   public static final class Preview extends SnapshotStore implements Closeable {
     private Optional<Path> temporaryDirectory = Optional.empty();
@@ -49,11 +31,23 @@ public class SnapshotStore {
     }
 
     @Override
-    Snapshot importUnattended() throws IOException {
-      Path directory = Files.createTempDirectory(findScratchDirectory(super.config), "preview-");
-      temporaryDirectory = Optional.of(directory);
-      return super.writeSnapshot(directory, super.getInput(), ReadMode.UNATTENDED, _ -> {})
-          .snapshot();
+    public Snapshot openSnapshot() throws IOException {
+      Optional<String> generation = super.generations.findUsable();
+      Optional<Path> replacement =
+          generation.isPresent() ? super.findReplacement(generation.get()) : Optional.empty();
+      if (generation.isPresent() && replacement.isEmpty()) {
+        return super.readFirstSnapshot(generation.get());
+      }
+      Path parent = Files.createTempDirectory(findScratchDirectory(super.config), "preview-");
+      temporaryDirectory = Optional.of(parent);
+      Path directory = Files.createDirectory(parent.resolve("snapshot"));
+      if (generation.isPresent()) {
+        new ExportStore(super.config, directory)
+            .renewFirstExport(replacement.orElseThrow(), super.openExports(generation.get()));
+      } else {
+        super.runFirstImport(directory);
+      }
+      return Snapshot.read(directory);
     }
 
     @Override
@@ -65,13 +59,14 @@ public class SnapshotStore {
   }
 
   private final NodeConfig config;
-  private final Path root;
+  private final Generations generations;
 
   public SnapshotStore(NodeConfig config) {
     this.config = config;
-    root = config.getTaskDirectory().toAbsolutePath().resolve("records");
+    generations = new Generations(config);
   }
 
+  /** {@code config} must select the first task. */
   public static Preview createPreview(NodeConfig config) {
     return new Preview(config);
   }
@@ -87,11 +82,14 @@ public class SnapshotStore {
 
   /** Returns false for synthetic records, and for an own trainer's pipe, socket or device. */
   public boolean hasSource() {
-    return config.getRecords() instanceof RecordsConfig.Csv(Path path)
-        && (!Files.exists(path) || Files.isRegularFile(path) || Files.isDirectory(path));
+    return config.getRecords() instanceof RecordsConfig.Csv(Path path) && isCopyable(path);
   }
 
-  /** Returns the path of {@code records.csv}. */
+  static boolean isCopyable(Path path) {
+    return !Files.exists(path) || Files.isRegularFile(path) || Files.isDirectory(path);
+  }
+
+  /** Returns the path of {@code records.csv}, or of the {@code csv} of the task's rule. */
   public Path getSource() {
     if (config.getRecords() instanceof RecordsConfig.Csv(Path path)) {
       return path;
@@ -100,237 +98,156 @@ public class SnapshotStore {
         "the site has synthetic records; set records.csv in " + config.getFile());
   }
 
-  /** Returns a path that always names the newest snapshot. */
+  /** Returns whether the task reads the first task's export. */
+  boolean hasFirstSource() {
+    return config.getRecords().equals(config.selectFirstTask().getRecords());
+  }
+
+  /** Returns a path that always names the first task's newest snapshot. */
   public Path getLink() {
-    return root.resolve(LINK_NAME);
+    return generations.getLink();
   }
 
   /**
-   * Returns the newest snapshot, after an unattended import if there is none or if the source has
-   * been replaced atomically. After any other change of the source, the result is not {@linkplain
-   * #isCurrent current}.
+   * Returns the task's snapshot of the newest generation. At a site's first start, and after a
+   * complete export was renamed over the source, it imports first. After any other change of the
+   * source, the result is not {@linkplain #isCurrent current}.
+   *
+   * @throws ImportRequiredException if the site has lost its import
    */
   public Snapshot openSnapshot() throws IOException {
-    Optional<Snapshot> snapshot = findReusableSnapshot();
-    return snapshot.isPresent() ? snapshot.get() : importUnattended();
+    try (var _ = generations.acquireLock()) {
+      String generation = prepareGeneration();
+      return config.getRoster().findTask().isEmpty()
+          ? readFirstSnapshot(generation)
+          : deriveSnapshot(generation);
+    }
+  }
+
+  /** Returns whether {@link #openSnapshot} would give a current one, and imports as that does. */
+  boolean hasCurrentImport() throws IOException {
+    try (var _ = generations.acquireLock()) {
+      String generation = prepareGeneration();
+      Origin origin =
+          Origin.read(
+              config.getRoster().findTask().isEmpty()
+                  ? generations.getSnapshotDirectory(generation)
+                  : openExports(generation).prepareExport(this));
+      return origin.stamp().equals(readSourceStamp(origin));
+    }
   }
 
   /** Returns whether the source is unchanged since {@code snapshot} was imported. */
   public boolean isCurrent(Snapshot snapshot) throws IOException {
-    return readImportedStamp(snapshot.directory()).equals(readSourceStamp());
+    Origin origin = Origin.read(snapshot.directory());
+    return origin.stamp().equals(readSourceStamp(origin));
   }
 
   public String describeChangeInPlace() {
     return getSource()
-        + " was changed in place or deleted since its import, so the site declines rounds at no"
-        + " cost; once the export is complete, run 'nareva records import'";
+        + " was changed in place, deleted, or replaced by an older file or another path since its import, so the site declines rounds"
+        + " at no cost; once the export is complete, run 'nareva records import'";
   }
 
-  /** Imports {@code input} for a person. A failure leaves the previous snapshot as it was. */
-  public TableImport.Result importAttended(RecordsInput input, LongConsumer progress)
-      throws IOException {
-    try (var _ = lockStore()) {
-      return publishSnapshot(input, ReadMode.ATTENDED, progress);
-    }
-  }
-
-  /** Deletes the snapshot, so that a running site declines until it has another. */
-  public void deleteSnapshot() throws IOException {
-    try (var _ = lockStore()) {
-      Files.deleteIfExists(getLink());
-      deleteUnlinkedSnapshots();
-    }
-  }
-
-  Snapshot importUnattended() throws IOException {
-    try (var _ = lockStore()) {
-      // A person's import may have held the lock.
-      Optional<Snapshot> snapshot = findReusableSnapshot();
-      if (snapshot.isPresent()) {
-        return snapshot.get();
-      }
-      return publishSnapshot(selectUnattendedInput(), ReadMode.UNATTENDED, _ -> {}).snapshot();
-    }
-  }
-
-  /**
-   * The export that a task shares with the first may be half-written, or older than a person's
-   * import. Where only a person can import, a one-round task reads the first task's snapshot.
-   */
-  private RecordsInput selectUnattendedInput() throws IOException {
-    NodeConfig firstConfig = config.selectFirstTask();
-    if (config.getRoster().findTask().isEmpty()
-        || !config.getRecords().equals(firstConfig.getRecords())) {
-      return getInput();
-    }
-    var first = new SnapshotStore(firstConfig);
-    Snapshot snapshot = first.findReusableSnapshot().orElse(null);
-    if (snapshot == null) {
-      return getInput();
-    }
-    if (first.isCurrent(snapshot)) {
-      boolean isOfSource =
-          snapshot.manifest().source().equals(new RecordsInput.File(getSource()).getName());
-      if (config.getRoster().getTaskKind().isOneRound()
-          && (!isOfSource || readDeclaration().multilineCells())) {
-        return new RecordsInput.File(snapshot.directory());
-      }
-      if (isOfSource) {
-        return getInput();
-      }
-    }
-    throw new IOException(
-        "the site's current records are not those of "
-            + getSource()
-            + "; repeat 'nareva records import' with their source");
-  }
-
-  Optional<Path> findSnapshotDirectory() {
+  /** Returns nothing if the link is absent or unreadable. */
+  Optional<String> findGeneration() {
     try {
-      return Optional.of(root.resolve(Files.readSymbolicLink(getLink())));
+      return generations.findCurrent();
     } catch (IOException _) {
       return Optional.empty();
     }
   }
 
-  SourceStamp readSourceStamp() {
-    return SourceStamp.read(getSource(), config.getDataDirectory());
+  Path selectSource(Origin origin) {
+    return origin.selectSource(config, getSource());
   }
 
-  static SourceStamp readImportedStamp(Path directory) throws IOException {
-    Path file = directory.resolve(STAMP_NAME);
-    try {
-      return JSON.readValue(Files.readAllBytes(file), SourceStamp.class);
-    } catch (JacksonException _) {
-      throw new InvalidRecordsException(file, "the file is damaged; run 'nareva records import'");
+  SourceStamp readSourceStamp(Origin origin) {
+    return SourceStamp.read(selectSource(origin), config.getDataDirectory());
+  }
+
+  private Snapshot readFirstSnapshot(String generation) throws IOException {
+    Path directory = generations.getSnapshotDirectory(generation);
+    if (Files.notExists(directory.resolve(Snapshot.MANIFEST_NAME))) {
+      throw new ImportRequiredException("the last import has no snapshot of " + getSource());
     }
+    return Snapshot.read(directory);
   }
 
-  private Optional<Snapshot> findReusableSnapshot() throws IOException {
-    Path directory = findSnapshotDirectory().orElse(null);
-    return directory == null || readSourceStamp().replacesAtomically(readImportedStamp(directory))
-        ? Optional.empty()
-        : Optional.of(Snapshot.read(directory));
-  }
-
-  private Declaration readDeclaration() throws IOException {
-    return Declaration.readIfPresent(config.getFile().resolveSibling(Declaration.FILE_NAME));
-  }
-
-  private RecordsInput getInput() throws NoSuchFileException {
-    if (!Files.exists(getSource())) {
-      throw new NoSuchFileException(getSource().toString());
+  private String prepareGeneration() throws IOException {
+    generations.deleteOthers(); // A killed import leaves them.
+    String generation = generations.findUsable().orElse(null);
+    if (generation == null) {
+      return createFirstGeneration();
     }
-    return new RecordsInput.File(getSource());
+    Optional<Path> replacement = hasFirstSource() ? findReplacement(generation) : Optional.empty();
+    return replacement.isPresent() ? renewGeneration(generation, replacement.get()) : generation;
   }
 
-  /** Waits for any other import. Closing the result releases the lock. */
-  private Closeable lockStore() throws IOException {
-    DurableFiles.createDirectories(root);
-    FileChannel channel =
-        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    try {
-      var _ = channel.lock();
-      return channel;
-    } catch (IOException | RuntimeException e) {
-      channel.close();
-      throw e;
-    }
+  /** Returns the first task's source, if a complete export was renamed over it. */
+  private Optional<Path> findReplacement(String generation) throws IOException {
+    Origin origin = Origin.read(generations.getSnapshotDirectory(generation));
+    Path source = selectSource(origin);
+    return Optional.ofNullable(
+        origin.isReplacedBy(source, readSourceStamp(origin)) ? source : null);
   }
 
-  private TableImport.Result publishSnapshot(
-      RecordsInput input, ReadMode mode, LongConsumer progress) throws IOException {
-    deleteUnlinkedSnapshots();
+  private String renewGeneration(String previous, Path source) throws IOException {
     try {
-      // Only the owner can read a temporary directory.
-      Path directory = Files.createTempDirectory(root, SNAPSHOT_PREFIX);
-      TableImport.Result result = writeSnapshot(directory, input, mode, progress);
-      DurableFiles.syncCreated(directory);
-      Path link = root.resolve(SNAPSHOT_PREFIX + "link");
-      DurableFiles.move(Files.createSymbolicLink(link, root.relativize(directory)), getLink());
-      return result;
+      Path directory = generations.createNext();
+      var exports = new ExportStore(config, directory);
+      exports.renewFirstExport(source, openExports(previous));
+      exports.moveRuleExports(openExports(previous));
+      generations.publishGeneration(directory);
+      return String.valueOf(directory.getFileName());
     } finally {
-      deleteUnlinkedSnapshots();
+      generations.deleteOthers();
     }
   }
 
-  private void deleteUnlinkedSnapshots() throws IOException {
-    Optional<Path> linked = findSnapshotDirectory();
-    try (var entries = Files.newDirectoryStream(root, SNAPSHOT_PREFIX + "*")) {
-      for (Path entry : entries) {
-        if (!linked.equals(Optional.of(entry))) {
-          DurableFiles.deleteRecursively(entry);
-        }
+  private ExportStore openExports(String generation) {
+    return new ExportStore(config, generations.getSnapshotDirectory(generation));
+  }
+
+  private String createFirstGeneration() throws IOException {
+    try {
+      Path directory = generations.createNext();
+      new ExportStore(config, directory).createRoot();
+      if (hasFirstSource() || new SnapshotStore(config.selectFirstTask()).hasSource()) {
+        runFirstImport(directory);
       }
+      generations.publishGeneration(directory);
+      return String.valueOf(directory.getFileName());
+    } finally {
+      generations.deleteOthers();
     }
   }
 
-  private TableImport.Result writeSnapshot(
-      Path directory, RecordsInput input, ReadMode mode, LongConsumer progress) throws IOException {
-    Path watched = input instanceof RecordsInput.File(Path path) ? path : getSource();
-    SourceStamp sourceStamp = readSourceStamp();
-    SourceStamp inputStamp =
-        watched.equals(getSource())
-            ? sourceStamp
-            : SourceStamp.read(watched, config.getDataDirectory());
-    Declaration declaration = readDeclaration();
-    Optional<Target> target = findTarget(declaration);
-    TableImport.Result result;
-    if (target.isPresent()) {
-      result = TableImport.importTable(input, declaration, target.get(), mode, directory, progress);
-    } else if (input instanceof RecordsInput.File(Path path)) {
-      Path name = Objects.requireNonNull(getSource().toAbsolutePath().normalize().getFileName());
-      result =
-          new TableImport.Result(
-              RecordsCopy.copyRecords(path, name, config.getDataDirectory(), directory), List.of());
-    } else {
-      throw new ConfigException(
-          "an own trainer's query needs patient_id in " + Declaration.FILE_NAME);
+  /** Judges the export as the command does. A site that has a ledger has been started before. */
+  private void runFirstImport(Path directory) throws IOException {
+    if (!Files.notExists(config.getDataDirectory().resolve(Ledger.FILE_NAME))) {
+      throw new ImportRequiredException(
+          "the site has a ledger but no snapshot, as after a restore, and %s may hold patients who have been withdrawn since"
+              .formatted(getSource()));
     }
-    if (!inputStamp.equals(SourceStamp.read(watched, config.getDataDirectory()))) {
-      throw new IOException(
-          watched + " changed during its import; try again when the export is complete");
-    }
-    Files.write(directory.resolve(STAMP_NAME), JSON.writeValueAsBytes(sourceStamp));
-    return result;
+    var _ =
+        new ExportStore(config, directory)
+            .importFirstExport(new RecordsInput.File(getSource()), _ -> {});
   }
 
-  /** Only the hospital and the root can name this column, never a task. */
-  private String getPatientId(Declaration declaration) {
-    return Optional.ofNullable(declaration.patientId())
-        .or(config.getRoster()::findPatientId)
-        .orElseThrow(
-            () -> new ConfigException("a query needs patient_id in " + Declaration.FILE_NAME));
-  }
-
-  /** Returns nothing if the records are an own trainer's, and are not declared to be a table. */
-  private Optional<Target> findTarget(Declaration declaration) {
-    Settings settings = config.getRoster().getSettings();
-    RecordSchema schema = settings.records();
-    boolean isByPatient = settings.unit() == PrivacyUnit.PATIENT;
-    if (config.getRoster().getTaskKind() == TaskKind.STATISTICS) {
-      return Optional.of(
-          new Target.Query(
-              StatisticsTrainer.getQuery(config.getRoster()).createReader().columns(),
-              isByPatient ? getPatientId(declaration) : null));
+  private Snapshot deriveSnapshot(String generation) throws IOException {
+    ExportStore exports = openExports(generation);
+    Path export = exports.prepareExport(this);
+    Optional<String> rejection = ExportStore.findRejection(export, config.getRoster().getTaskId());
+    if (rejection.isPresent()) {
+      throw new InvalidRecordsException("the last import rejected its export", rejection.get());
     }
-    Optional<String> ownPatientId =
-        Optional.ofNullable(declaration.patientId())
-            .or(
-                () ->
-                    Optional.ofNullable(isByPatient && schema != null ? schema.patientId() : null))
-            .filter(_ -> config.getTrainer().isPresent());
-    if (config.getRoster().findEvaluation().isPresent()) {
-      return Optional.of(
-          new Target.Evaluation(Objects.requireNonNull(schema), ownPatientId.orElse(null)));
-    }
-    if (config.getTrainer().isEmpty()) {
-      return Optional.of(new Target.BuiltIn(Objects.requireNonNull(schema), isByPatient));
-    }
-    return ownPatientId.map(
-        id ->
-            schema == null
-                ? new Target.OwnTrainer(id, List.of(), null)
-                : new Target.OwnTrainer(id, schema.numeric(), schema.evaluation()));
+    Path directory = TaskDirectories.createSnapshotDirectory(config);
+    Snapshot snapshot =
+        new SnapshotWriter(config)
+            .deriveSnapshot(exports.readExport(export), ReadMode.UNATTENDED, directory);
+    exports.readOrigin(export).write(directory);
+    Generations.replaceLink(directory);
+    return snapshot;
   }
 }

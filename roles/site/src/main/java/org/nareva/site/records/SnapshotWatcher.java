@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.config.FileStamp;
 import org.nareva.config.NodeConfig;
@@ -24,8 +25,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Switches a running site to each new snapshot, and imports a source that was replaced atomically.
- * It polls on its own timer, so that no round waits for it and no aggregator can trigger it.
+ * Switches a running site's task to each new import, and imports a source that was replaced
+ * atomically. It polls on its own timer, so that no round waits for it and no aggregator can
+ * trigger it.
  *
  * <p>A site declines from any change until a new snapshot has passed its trial, because the
  * previous one may hold patients who have since been withdrawn.
@@ -37,15 +39,23 @@ public final class SnapshotWatcher implements Runnable {
   /** A large directory is polled less often, so that its walks take little of a core. */
   private static final int MIN_INTERVAL_TO_WALK_RATIO = 10;
 
-  /** A snapshot's directory, and a state of the source. */
-  private record Observation(Optional<Path> directory, SourceStamp source) {}
+  /** The newest generation, whether the trainer's snapshot exists, and a state of the source. */
+  private record Observation(
+      Optional<String> generation, boolean hasSnapshot, SourceStamp source) {}
+
+  /** The snapshot that the trainer uses. */
+  private record Accepted(Path directory, Origin origin) {
+    static Accepted read(Snapshot snapshot) throws IOException {
+      return new Accepted(snapshot.directory(), Origin.read(snapshot.directory()));
+    }
+  }
 
   private final NodeConfig config;
   private final String siteId;
   private final SnapshotStore store;
   private final Training training;
   private final Semaphore reloadPermit;
-  private volatile Observation accepted;
+  private volatile Accepted accepted;
   private volatile Observation polled;
   private Duration walkTime = Duration.ZERO;
 
@@ -62,7 +72,8 @@ public final class SnapshotWatcher implements Runnable {
     this.reloadPermit = reloadPermit;
     siteId = config.getSelf().id();
     store = new SnapshotStore(config);
-    accepted = describeSnapshot(snapshot);
+    accepted = Accepted.read(snapshot);
+    WriteMonitor.watchFile(getSource());
     polled = observeRecords();
     logSnapshot(snapshot);
   }
@@ -86,9 +97,8 @@ public final class SnapshotWatcher implements Runnable {
 
   /** Walks no directory, which takes a time that reveals its size. */
   public RecordsState getState() {
-    SourceStamp source =
-        Files.isDirectory(store.getSource()) ? polled.source() : store.readSourceStamp();
-    return computeState(new Observation(store.findSnapshotDirectory(), source));
+    return computeState(
+        Files.isDirectory(getSource()) ? observeRecords(polled.source()) : observeRecords());
   }
 
   /** Like {@link #getState}, but without I/O, so a change shows only after the next poll. */
@@ -98,21 +108,28 @@ public final class SnapshotWatcher implements Runnable {
 
   /** Blocks while the source's file system hangs. Reads no row, and lists no directory. */
   public void probeFileSystem() {
-    var _ = FileStamp.read(store.getSource());
+    var _ = FileStamp.read(getSource());
   }
 
   /** Identifies the snapshot that the trainer uses. */
   public Path getSnapshotDirectory() {
-    return accepted.directory().orElseThrow();
+    return accepted.directory();
   }
 
   @Override
   public void run() {
+    watchRecords(() -> true);
+  }
+
+  /** Reads no record while {@code isPermitted} is false. Returns once it is interrupted. */
+  public void watchRecords(BooleanSupplier isPermitted) {
     try {
       while (true) {
         Thread.sleep(
             TimeBuckets.roundUp(walkTime.multipliedBy(MIN_INTERVAL_TO_WALK_RATIO), POLL_INTERVAL));
-        pollRecords(System.nanoTime());
+        if (isPermitted.getAsBoolean()) {
+          pollRecords(System.nanoTime());
+        }
       }
     } catch (InterruptedException _) {
       LOGGER.debug("{} stopped watching its records", siteId);
@@ -121,13 +138,18 @@ public final class SnapshotWatcher implements Runnable {
 
   public void pollRecords(long nowNanos) throws InterruptedException {
     long startNanos = System.nanoTime();
+    WriteMonitor.readEvents();
     Observation observation = observeRecords();
     polled = observation;
     walkTime =
-        Files.isDirectory(store.getSource())
+        Files.isDirectory(getSource())
             ? Duration.ofNanos(System.nanoTime() - startNanos)
             : Duration.ZERO;
-    if (observation.equals(accepted) || !needsAttempt(observation, nowNanos)) {
+    if (computeState(observation) == RecordsState.CURRENT) {
+      handled = null;
+      return;
+    }
+    if (!needsAttempt(observation, nowNanos)) {
       return;
     }
     handled = observation;
@@ -137,7 +159,7 @@ public final class SnapshotWatcher implements Runnable {
     } catch (IOException | RuntimeException failure) {
       if (!Thread.currentThread().isInterrupted()) {
         boolean isInvalid = failure instanceof InvalidRecordsException;
-        handled = new Observation(store.findSnapshotDirectory(), observation.source());
+        handled = observeRecords(observation.source());
         retryNanos = isInvalid ? null : nowNanos + TrainerTrial.MAX_RETRY_DELAY.toNanos();
         LOGGER.error(
             "{} rejected its records, and declines rounds at no cost: {}",
@@ -150,7 +172,7 @@ public final class SnapshotWatcher implements Runnable {
   /** A further change of a file that has been handled is a write in place. */
   private boolean needsAttempt(Observation observation, long nowNanos) {
     if (handled == null
-        || !handled.directory().equals(observation.directory())
+        || !handled.generation().equals(observation.generation())
         || !handled.source().isSameFile(observation.source())) {
       return true;
     }
@@ -160,7 +182,7 @@ public final class SnapshotWatcher implements Runnable {
   private void replaceTrainer(long startNanos) throws IOException, InterruptedException {
     reloadPermit.acquire();
     try {
-      if (!store.isCurrent(store.openSnapshot())) {
+      if (!store.hasCurrentImport()) {
         LOGGER.error("{}: {}", siteId, store.describeChangeInPlace());
         return;
       }
@@ -174,7 +196,8 @@ public final class SnapshotWatcher implements Runnable {
           startNanos, Comparators.max(TrainerTrial.MIN_START_UP_TIME, training.getDuration()));
     }
     Snapshot snapshot = findSnapshot(training.getTrainer()).orElseThrow();
-    accepted = describeSnapshot(snapshot);
+    accepted = Accepted.read(snapshot);
+    WriteMonitor.watchFile(getSource());
     polled = observeRecords();
     handled = null;
     logSnapshot(snapshot);
@@ -194,21 +217,27 @@ public final class SnapshotWatcher implements Runnable {
   }
 
   private RecordsState computeState(Observation observation) {
-    return accepted.equals(observation) ? RecordsState.CURRENT : RecordsState.UNAVAILABLE;
+    return isAcceptedGeneration(observation)
+            && accepted.origin().stamp().equals(observation.source())
+        ? RecordsState.CURRENT
+        : RecordsState.UNAVAILABLE;
+  }
+
+  private boolean isAcceptedGeneration(Observation observation) {
+    return observation.hasSnapshot()
+        && observation.generation().equals(Optional.of(accepted.origin().generation()));
+  }
+
+  private Path getSource() {
+    return store.selectSource(accepted.origin());
   }
 
   private Observation observeRecords() {
-    return new Observation(store.findSnapshotDirectory(), store.readSourceStamp());
+    return observeRecords(store.readSourceStamp(accepted.origin()));
   }
 
-  /** A snapshot that a later import has deleted gets a stamp that no source has. */
-  private static Observation describeSnapshot(Snapshot snapshot) throws IOException {
-    Path directory = snapshot.directory();
-    return new Observation(
-        Optional.of(directory),
-        Files.exists(directory)
-            ? SnapshotStore.readImportedStamp(directory)
-            : new SourceStamp("", -1, 0));
+  private Observation observeRecords(SourceStamp source) {
+    return new Observation(store.findGeneration(), Files.exists(accepted.directory()), source);
   }
 
   private void logSnapshot(Snapshot snapshot) {

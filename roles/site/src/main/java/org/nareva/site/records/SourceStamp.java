@@ -21,7 +21,7 @@ import org.nareva.config.FileStamp;
  * @param fingerprint of the inode, size and change time of each file
  */
 record SourceStamp(String realPath, long inode, long fingerprint) {
-  private static final SourceStamp ABSENT = new SourceStamp("", 0, 0);
+  static final SourceStamp ABSENT = new SourceStamp("", 0, 0);
 
   /** Covers the other renames of the same export, until the site's next poll. */
   private static final Duration RENAME_WINDOW = Duration.ofSeconds(2);
@@ -80,8 +80,8 @@ record SourceStamp(String realPath, long inode, long fingerprint) {
   }
 
   /**
-   * Returns whether a complete export has replaced {@code previous}: a link or the setting names
-   * another path, or the new file's last change was its rename and not a write.
+   * Returns whether a complete export has replaced {@code previous}: a link names another path, or
+   * the new file's last change was its rename and not a write.
    */
   boolean replacesAtomically(SourceStamp previous) {
     if (equals(ABSENT) || isSameFile(previous)) {
@@ -104,7 +104,8 @@ record SourceStamp(String realPath, long inode, long fingerprint) {
       return Files.isRegularFile(path)
           && Files.size(path) > 0
           && !delay.isNegative()
-          && delay.compareTo(RENAME_WINDOW) < 0;
+          && delay.compareTo(RENAME_WINDOW) < 0
+          && !WriteMonitor.wasWrittenInPlace(path);
     } catch (IOException _) {
       return false; // It has been deleted again.
     }

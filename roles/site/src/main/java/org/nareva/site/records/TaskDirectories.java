@@ -2,6 +2,7 @@ package org.nareva.site.records;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -28,9 +29,7 @@ public final class TaskDirectories {
   public static void storeDefinition(NodeConfig config, Task task) throws IOException {
     Path directory = config.getTaskDirectory();
     if (!readDefinition(directory).equals(Optional.of(task))) {
-      if (Files.exists(directory)) {
-        DurableFiles.deleteRecursively(directory);
-      }
+      deleteTree(directory);
       DurableFiles.createDirectories(directory);
       DurableFiles.write(directory.resolve(DEFINITION_FILE_NAME), task.signed().toByteArray());
     }
@@ -48,14 +47,61 @@ public final class TaskDirectories {
   public static void deleteOthers(NodeConfig config, List<String> retainedIds) throws IOException {
     for (Path directory : listDirectories(config)) {
       if (!retainedIds.contains(String.valueOf(directory.getFileName()))) {
+        deleteTree(directory);
+      }
+    }
+  }
+
+  /** Deletes the copy of the records of a task that the site has left. */
+  public static void deleteSnapshot(NodeConfig config, String taskId) throws IOException {
+    deleteTree(config.getTasksDirectory().resolve(taskId).resolve(Generations.DIRECTORY_NAME));
+  }
+
+  /** Deletes the selected task's snapshot, and returns a directory that only its owner can read. */
+  static Path createSnapshotDirectory(NodeConfig config) throws IOException {
+    Path parent = config.getTaskDirectory().toAbsolutePath().resolve(Generations.DIRECTORY_NAME);
+    deleteTree(parent);
+    DurableFiles.createDirectories(parent);
+    return Files.createTempDirectory(parent, Generations.PREFIX);
+  }
+
+  /** Deletes each task's snapshot unless it derives from {@code generation}, whatever its rule. */
+  static void deleteSnapshotsExcept(NodeConfig config, String generation) throws IOException {
+    for (Path directory : listDirectories(config)) {
+      Path parent = directory.resolve(Generations.DIRECTORY_NAME);
+      if (!isOfGeneration(parent.resolve(Generations.LINK_NAME), generation)) {
+        deleteTree(parent);
+      }
+    }
+  }
+
+  /** A task's snapshot can be derived again, so an unreadable one counts as outdated. */
+  private static boolean isOfGeneration(Path snapshot, String generation) {
+    try {
+      return !generation.isEmpty() && Origin.read(snapshot).generation().equals(generation);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** An import and the running site can delete the same files at once. */
+  private static void deleteTree(Path directory) throws IOException {
+    while (!Files.notExists(directory)) {
+      try {
         DurableFiles.deleteRecursively(directory);
+      } catch (NoSuchFileException _) {
+        // The other process has made progress.
+      } catch (UncheckedIOException failure) {
+        if (!(failure.getCause() instanceof NoSuchFileException)) {
+          throw failure.getCause();
+        }
       }
     }
   }
 
   private static List<Path> listDirectories(NodeConfig config) throws IOException {
     try (Stream<Path> entries = Files.list(config.getTasksDirectory())) {
-      return entries.sorted().toList();
+      return entries.filter(path -> !Files.isRegularFile(path)).sorted().toList();
     } catch (NoSuchFileException _) {
       return List.of();
     }

@@ -19,6 +19,7 @@ import org.nareva.model.ModelFile;
 import org.nareva.model.Trainer;
 import org.nareva.records.Snapshot;
 import org.nareva.site.SiteNode;
+import org.nareva.site.records.ImportRequiredException;
 import org.nareva.site.records.SnapshotStore;
 import org.nareva.site.records.SnapshotTrainer;
 import org.nareva.site.release.ReleaseSchedule;
@@ -73,21 +74,36 @@ public final class TrainerTrial {
   /**
    * Creates the site's trainer, and repeats its trial for as long as that is too slow. The region
    * sees how long a restart takes, so a site with real records and its own cores returns only at
-   * the end of a {@link TimeBuckets bucket}, which covers all attempts.
+   * the end of a {@link TimeBuckets bucket}, which covers all attempts. A site that has lost its
+   * records first waits for an import.
    */
   public static TrainingPlan runAtStartUp(NodeConfig config, boolean sharesCores)
       throws IOException {
-    long startNanos = System.nanoTime();
     try {
-      TrainingPlan plan = runWithRetries(config, SiteNode.createTrainer(config), sharesCores);
-      if (hasRealRecords(config) && !sharesCores) {
-        TimeBuckets.sleepUntilBucketEnd(
-            startNanos, Comparators.max(MIN_START_UP_TIME, plan.duration()));
+      for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
+        try {
+          return runInBucket(config, sharesCores);
+        } catch (ImportRequiredException e) {
+          if (isFirstAttempt) {
+            LOGGER.error("{} takes part in no round: {}", config.getSelf().id(), e.getMessage());
+          }
+          Thread.sleep(FIRST_RETRY_DELAY);
+        }
       }
-      return plan;
     } catch (InterruptedException _) {
       throw convertInterrupt();
     }
+  }
+
+  private static TrainingPlan runInBucket(NodeConfig config, boolean sharesCores)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    TrainingPlan plan = runWithRetries(config, SiteNode.createTrainer(config), sharesCores);
+    if (hasRealRecords(config) && !sharesCores) {
+      TimeBuckets.sleepUntilBucketEnd(
+          startNanos, Comparators.max(MIN_START_UP_TIME, plan.duration()));
+    }
+    return plan;
   }
 
   public static boolean hasRealRecords(NodeConfig config) {

@@ -8,11 +8,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.config.FederationFile;
 import org.nareva.config.NodeConfig;
@@ -21,6 +25,7 @@ import org.nareva.records.RecordsInput;
 import org.nareva.site.SiteNode;
 import org.nareva.site.training.TrainerTrial;
 import org.nareva.site.training.Training;
+import org.nareva.storage.DurableFiles;
 import org.opentest4j.MultipleFailuresError;
 
 class SnapshotWatcherTest {
@@ -81,17 +86,54 @@ class SnapshotWatcherTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "such a file has the times of one that was written and renamed in one clock tick",
-      withExceptions = MultipleFailuresError.class)
   void killedExportIsNotUsedAlthoughItsDirectoryChanges() throws Exception {
     Files.move(file, file.resolveSibling("previous.csv"));
     Files.writeString(file, createExport(30));
     Files.createFile(file.resolveSibling("error.log"));
 
-    long recordCount = pollRecordCount();
+    assertThat(pollRecordCount()).isEqualTo(UNAVAILABLE);
+  }
 
-    assertSoftly(softly -> softly.assertThat(recordCount).isEqualTo(UNAVAILABLE));
+  @Test
+  @ExpectedToFail(
+      value = "without the kernel's events, its times are those of a file that was renamed at once",
+      withExceptions = MultipleFailuresError.class)
+  void exportThatIsKilledWhileNoSiteWatchesIsNotUsed() throws Exception {
+    Path unwatched = Files.createDirectory(directory.resolve("unwatched")).resolve("a.csv");
+    SourceStamp previous = SourceStamp.read(unwatched, config.getDataDirectory());
+    Files.writeString(unwatched, createExport(30));
+    // As if the exporter had created its error log at once.
+    Files.setLastModifiedTime(unwatched.getParent(), Files.getLastModifiedTime(unwatched));
+
+    boolean isUsed =
+        SourceStamp.read(unwatched, config.getDataDirectory()).replacesAtomically(previous);
+
+    assertSoftly(softly -> softly.assertThat(isUsed).isFalse());
+  }
+
+  /** A slash is a line break. Neither file has a row that the site could use. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "mrn,readmitted,stay/1,1,12,/2,0,12,/",
+        "id,outcome,days/mrn,readmitted,stay/1,1,12"
+      })
+  void renamedExportInAnotherFormatNeedsTheCommand(String text) throws Exception {
+    renameExport(text.replace('/', '\n'));
+
+    assertThat(pollRecordCount()).isEqualTo(UNAVAILABLE);
+  }
+
+  @Test
+  void renamedExportHasMultilineCellsIfTheCommandSawQuoting() throws Exception {
+    String rows = "mrn,readmitted,stay,note\n1,1,12,\"a, b\"\n2,0,12,x\n";
+    importFile(Files.writeString(file, rows));
+
+    renameExport(rows + "3,1,12,\"copied:\n99,0,12,x\nend\"\n");
+    assertThat(pollRecordCount()).isEqualTo(3);
+
+    renameExport(rows + "3,1,12,\"stray\n4,0,12,x\n5,0,12,\"a, b\"\n");
+    assertThat(pollRecordCount()).isEqualTo(5);
   }
 
   @Test
@@ -119,13 +161,13 @@ class SnapshotWatcherTest {
   @Test
   void failedImportChangesNothing() throws Exception {
     Path other = Files.writeString(directory.resolve("other.csv"), createExport(20) + "7,1\n");
+    Path root = config.getDataDirectory().resolve("records");
+    List<String> names = DurableFiles.listNames(root);
 
     assertThatThrownBy(() -> importFile(other)).hasMessageContaining("line 22");
 
     assertThat(pollRecordCount()).isEqualTo(100);
-    try (var entries = Files.list(config.getDataDirectory().resolve("records"))) {
-      assertThat(entries.filter(path -> path.toString().contains("snapshot-"))).hasSize(1);
-    }
+    assertThat(DurableFiles.listNames(root)).isEqualTo(names);
   }
 
   @Test
@@ -138,14 +180,12 @@ class SnapshotWatcherTest {
   }
 
   @Test
-  void multilineCellsNeedAnAttendedImport() throws Exception {
+  void strayQuoteHidesNoRowAlthoughMultilineCellsAreDeclared() throws Exception {
     Files.writeString(config.getFile().resolveSibling("records.toml"), "multiline_cells = true");
-    renameExport(createExport(20));
-    assertThat(pollRecordCount()).isEqualTo(UNAVAILABLE);
 
-    importFile(file);
+    renameExport(createExport(20) + "21,1,\"12\n22,0,12\n23,0,\"12\n\"\n");
 
-    assertThat(pollRecordCount()).isEqualTo(20);
+    assertThat(pollRecordCount()).isEqualTo(22);
   }
 
   private void startSite() throws IOException {
@@ -155,7 +195,7 @@ class SnapshotWatcherTest {
   }
 
   private void importFile(Path path) throws IOException {
-    new SnapshotStore(config).importAttended(new RecordsInput.File(path), _ -> {});
+    var _ = RecordsImport.importRecords(config, Optional.of(new RecordsInput.File(path)), _ -> {});
   }
 
   private void renameExport(String text) throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -12,6 +13,7 @@ import org.nareva.config.FederationFile;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Provisioner;
 import org.nareva.records.RecordsInput;
+import org.nareva.site.records.RecordsImport;
 import org.nareva.site.records.SnapshotStore;
 import org.nareva.site.records.SnapshotTrainer;
 
@@ -27,7 +29,9 @@ class TrainerTrialTest {
     var _ = writeRecords(400_000);
     var store = new SnapshotStore(config);
     SnapshotTrainer slowTrainer = SnapshotTrainer.load(config, store.openSnapshot());
-    store.importAttended(new RecordsInput.File(writeRecords(10)), _ -> {});
+    var _ =
+        RecordsImport.importRecords(
+            config, Optional.of(new RecordsInput.File(writeRecords(10))), _ -> {});
 
     TrainingPlan plan = TrainerTrial.runWithRetries(config, slowTrainer, /* sharesCores= */ true);
 
