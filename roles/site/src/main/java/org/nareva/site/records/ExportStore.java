@@ -123,6 +123,17 @@ final class ExportStore {
     return directory;
   }
 
+  /** Returns the declaration of the first task's import. Format 5 stored none. */
+  Declaration readFirstDeclaration() throws IOException {
+    Path stored = root.resolve(FIRST_NAME).resolve(Declaration.FILE_NAME);
+    return Declaration.readIfPresent(Files.notExists(stored) ? declarationFile : stored);
+  }
+
+  /** Returns an empty directory that is deleted with the generation. */
+  Path createDerivedDirectory() throws IOException {
+    return createEmptyDirectory(root.resolve(FIRST_NAME).resolve("derived"));
+  }
+
   Origin readOrigin(Path directory) throws IOException {
     return Origin.read(directory).withGeneration(getGeneration());
   }

@@ -36,11 +36,9 @@ public class SnapshotStore {
       Optional<Path> replacement =
           generation.isPresent() ? super.findReplacement(generation.get()) : Optional.empty();
       if (generation.isPresent() && replacement.isEmpty()) {
-        return super.readFirstSnapshot(generation.get());
+        return super.openFirstSnapshot(generation.get(), this::createDirectory);
       }
-      Path parent = Files.createTempDirectory(findScratchDirectory(super.config), "preview-");
-      temporaryDirectory = Optional.of(parent);
-      Path directory = Files.createDirectory(parent.resolve("snapshot"));
+      Path directory = createDirectory();
       if (generation.isPresent()) {
         new ExportStore(super.config, directory)
             .renewFirstExport(replacement.orElseThrow(), super.openExports(generation.get()));
@@ -50,12 +48,22 @@ public class SnapshotStore {
       return Snapshot.read(directory);
     }
 
+    private Path createDirectory() throws IOException {
+      Path parent = Files.createTempDirectory(findScratchDirectory(super.config), "preview-");
+      temporaryDirectory = Optional.of(parent);
+      return Files.createDirectory(parent.resolve("snapshot"));
+    }
+
     @Override
     public void close() throws IOException {
       if (temporaryDirectory.isPresent()) {
         DurableFiles.deleteRecursively(temporaryDirectory.get());
       }
     }
+  }
+
+  private interface DirectoryFactory {
+    Path createDirectory() throws IOException;
   }
 
   private final NodeConfig config;
@@ -119,7 +127,7 @@ public class SnapshotStore {
     try (var _ = generations.acquireLock()) {
       String generation = prepareGeneration();
       return config.getRoster().findTask().isEmpty()
-          ? readFirstSnapshot(generation)
+          ? openFirstSnapshot(generation, openExports(generation)::createDerivedDirectory)
           : deriveSnapshot(generation);
     }
   }
@@ -166,12 +174,20 @@ public class SnapshotStore {
     return SourceStamp.read(selectSource(origin), config.getDataDirectory());
   }
 
-  private Snapshot readFirstSnapshot(String generation) throws IOException {
+  /** The import may precede {@code [trainer]}, whose snapshot must lack the held-out patients. */
+  private Snapshot openFirstSnapshot(String generation, DirectoryFactory directories)
+      throws IOException {
     Path directory = generations.getSnapshotDirectory(generation);
     if (Files.notExists(directory.resolve(Snapshot.MANIFEST_NAME))) {
       throw new ImportRequiredException("the last import has no snapshot of " + getSource());
     }
-    return Snapshot.read(directory);
+    Snapshot snapshot = Snapshot.read(directory);
+    ExportStore exports = openExports(generation);
+    if (new SnapshotWriter(config).isSuitable(snapshot, exports.readFirstDeclaration())) {
+      return snapshot;
+    }
+    Path export = exports.prepareExport(this);
+    return writeSnapshot(exports, export, directories.createDirectory());
   }
 
   private String prepareGeneration() throws IOException {
@@ -242,12 +258,18 @@ public class SnapshotStore {
     if (rejection.isPresent()) {
       throw new InvalidRecordsException("the last import rejected its export", rejection.get());
     }
-    Path directory = TaskDirectories.createSnapshotDirectory(config);
+    Snapshot snapshot =
+        writeSnapshot(exports, export, TaskDirectories.createSnapshotDirectory(config));
+    Generations.replaceLink(snapshot.directory());
+    return snapshot;
+  }
+
+  private Snapshot writeSnapshot(ExportStore exports, Path export, Path directory)
+      throws IOException {
     Snapshot snapshot =
         new SnapshotWriter(config)
             .deriveSnapshot(exports.readExport(export), ReadMode.UNATTENDED, directory);
     exports.readOrigin(export).write(directory);
-    Generations.replaceLink(directory);
     return snapshot;
   }
 }

@@ -3,6 +3,7 @@ package org.nareva.site.records;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.nareva.config.ConfigException;
@@ -10,6 +11,7 @@ import org.nareva.config.NodeConfig;
 import org.nareva.config.PrivacyUnit;
 import org.nareva.config.Settings;
 import org.nareva.config.TaskKind;
+import org.nareva.records.ColumnType;
 import org.nareva.records.Declaration;
 import org.nareva.records.ReadMode;
 import org.nareva.records.RecordSchema;
@@ -57,6 +59,20 @@ final class SnapshotWriter {
         Declaration.FILE_NAME);
     return RecordsCopy.copyRecords(
         path, name, store.getSource(), config.getDataDirectory(), directory);
+  }
+
+  /** Returns whether a training task would get a snapshot of the same kind now. */
+  boolean isSuitable(Snapshot snapshot, Declaration declaration) throws IOException {
+    Map<String, ColumnType> columns = snapshot.manifest().columns();
+    boolean isForBuiltIn = columns.containsValue(ColumnType.LABEL);
+    return switch (findTarget(declaration).orElse(null)) {
+      case null -> columns.isEmpty();
+      case Target.OwnTrainer own ->
+          !columns.isEmpty()
+              && !isForBuiltIn
+              && (own.evaluation() == null) == snapshot.selectTrainerView().equals(snapshot);
+      default -> isForBuiltIn;
+    };
   }
 
   static ConfigException createQueryRefusal() {

@@ -130,6 +130,24 @@ class WithdrawalTest {
   }
 
   @Test
+  void trainerThatIsSetAfterTheImportGetsNoHeldOutPatient() throws Exception {
+    Files.writeString(
+        site.nodeFile,
+        "\n[trainer]\ncommand = ['true']\ndirectory = '.'\nsandbox = 'none'\n",
+        StandardOpenOption.APPEND);
+    NodeConfig config = site.loadConfig();
+    var store = new SnapshotStore(config);
+
+    Snapshot snapshot = store.openSnapshot();
+
+    assertThat(store.isCurrent(snapshot)).isTrue();
+    assertThat(snapshot.manifest().columns()).containsKey("died");
+    assertThat(snapshot.selectTrainerView().manifest().recordCount()).isBetween(1L, 29L);
+    site.importFile(writeExport(++edition));
+    assertNoEarlierCopy();
+  }
+
+  @Test
   void unreadableLinkDeletesNothing() throws Exception {
     Path link = data.resolve("records/current");
     Path target = Files.readSymbolicLink(link);
