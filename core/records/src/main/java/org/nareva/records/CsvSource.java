@@ -241,7 +241,8 @@ final class CsvSource implements RowSource {
     for (char candidate : separators) {
       candidates.add(splitHeader(text, candidate));
     }
-    Header header = Collections.max(candidates, Comparator.comparing(each -> each.fields().size()));
+    Header header =
+        Collections.max(candidates, Comparator.comparingInt(each -> each.fields().size()));
     if (declaration.headerLine() == 0 && HeaderDetector.hasNumber(header.fields())) {
       throw new InvalidRecordsException(
           name,

@@ -58,7 +58,11 @@ final class SnapshotWriter {
         ruledColumns,
         Declaration.FILE_NAME);
     return RecordsCopy.copyRecords(
-        path, name, store.getSource(), config.getDataDirectory(), directory);
+        /* source= */ path,
+        name,
+        /* configuredPath= */ store.getSource(),
+        config.getDataDirectory(),
+        directory);
   }
 
   /** Returns whether a training task would get a snapshot of the same kind now. */
