@@ -320,14 +320,21 @@ public final class Roster {
     return rootKeys.findOmittedRotation(other.rootKeys, other.version).isPresent();
   }
 
-  /** Returns this roster, with the keys that {@code later} revokes no longer admitted. */
+  /** Returns this roster, with the members that {@code later} revokes no longer admitted. */
   Roster withRevocationsOf(Roster later) {
     if (later.version <= version || later.revocations.equals(revocations)) {
       return this;
     }
+    List<Revocation> enforced = new ArrayList<>(later.revocations);
+    for (Revocation revocation : later.revocations) {
+      // A roster in between may have replaced the key that the member still uses.
+      Member member = membersById.get(revocation.getMemberId());
+      if (member != null && revocation.getRosterVersion() > version) {
+        enforced.add(revocation.toBuilder().setSigningKey(member.signingKey()).build());
+      }
+    }
     try {
-      return new Roster(
-          signed, RosterDocument.parseFrom(signed.getBody()), rootKeys, later.revocations);
+      return new Roster(signed, RosterDocument.parseFrom(signed.getBody()), rootKeys, enforced);
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("roster " + version + " has been parsed before", e);
     }

@@ -95,17 +95,17 @@ public final class RosterRules {
         "the revocation would leave no national majority to activate this roster; add --emergency");
   }
 
-  /** A renewed member keeps running, with its disk, and so does not count. */
   private static long countChanged(Roster previous, List<Member> members) {
-    return members.stream()
-        .filter(
-            member ->
-                member.isRevoked()
-                    || previous
-                        .findMember(member.id())
-                        .filter(before -> member.equals(before) || member.isRenewalOf(before))
-                        .isEmpty())
-        .count();
+    return members.stream().filter(member -> isChanged(previous, member)).count();
+  }
+
+  /** A renewed member keeps running, with its disk, and so is unchanged. */
+  public static boolean isChanged(Roster previous, Member member) {
+    return member.isRevoked()
+        || previous
+            .findMember(member.id())
+            .filter(before -> member.equals(before) || member.isRenewalOf(before))
+            .isEmpty();
   }
 
   /** Requires that no id changes its role, and that only sites change their group. */

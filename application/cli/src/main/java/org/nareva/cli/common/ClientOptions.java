@@ -31,7 +31,7 @@ import picocli.CommandLine.Parameters;
 public // picocli sets the fields.
 class ClientOptions {
   /** A status lists every refused site of the recent rounds. */
-  private static final int MAX_STATUS_SIZE = 32 << 20;
+  public static final int MAX_STATUS_SIZE = 32 << 20;
 
   /** A site tries the next host after this fraction of the command's timeout. */
   private static final int HOST_TIMEOUT_DIVISOR = 5;

@@ -98,6 +98,7 @@ final class PublishRosterCommand implements Callable<Integer> {
       if (!roster.isEmergency()) {
         sendToLeader(config, ByteString.EMPTY);
         ResizeCheck.requireReadyGroups(config, last.roster(), roster, options.getTimeout());
+        ResizeCheck.requireReadyHolders(config, last.roster(), roster, options.getTimeout());
       }
       return publisher.certifyRoster(roster);
     } catch (UnavailableException e) {

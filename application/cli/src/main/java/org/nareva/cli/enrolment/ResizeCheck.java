@@ -8,15 +8,47 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.nareva.cli.common.ClientOptions;
 import org.nareva.client.GroupClient;
+import org.nareva.client.NodeProber;
+import org.nareva.client.NodeStatuses;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Roster;
+import org.nareva.config.RosterRules;
 import org.nareva.protocol.v1.ReplicaStatus;
 
-/** Refuses a roster whose change of a group's replicas would leave that group without a leader. */
+/**
+ * Refuses a roster that would leave a group without a leader, or the key holders without a quorum.
+ */
 final class ResizeCheck {
   private ResizeCheck() {}
+
+  /**
+   * New key holders catch up from 5 others. Several pending rosters take effect together, so only
+   * holders of the active one count.
+   */
+  static void requireReadyHolders(NodeConfig operator, Roster last, Roster next, Duration timeout)
+      throws InterruptedException {
+    if (next.getKeyHolders().stream().noneMatch(holder -> RosterRules.isChanged(last, holder))) {
+      return;
+    }
+    NodeStatuses statuses;
+    try (var prober = new NodeProber(operator, ClientOptions.MAX_STATUS_SIZE)) {
+      statuses = prober.probeNodes(timeout);
+    }
+    long readyCount =
+        next.getKeyHolders().stream()
+            .filter(holder -> !RosterRules.isChanged(statuses.roster(), holder))
+            .map(holder -> statuses.holders().get(holder.id()))
+            .filter(status -> status != null && !status.getIsEmpty())
+            .count();
+    if (readyCount < Roster.KEY_THRESHOLD) {
+      throw new IllegalStateException(
+          "the key holders cannot change yet: %d of those that stay have their data, and %d must. Wait until the last roster is in effect and its key holders are ready. Nothing is published"
+              .formatted(readyCount, Roster.KEY_THRESHOLD));
+    }
+  }
 
   static void requireReadyGroups(NodeConfig operator, Roster last, Roster next, Duration timeout)
       throws InterruptedException {

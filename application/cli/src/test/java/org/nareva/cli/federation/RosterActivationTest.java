@@ -174,6 +174,45 @@ class RosterActivationTest {
   }
 
   @Test
+  void revocationEndsTheKeyInUseAlthoughAPendingRosterReplacesIt() throws Exception {
+    startPaidRound(1);
+    Path site = federation.directory.getNodeFile(SITE_ID);
+    runSuccessfully("enrol", "rekey", site);
+    Path rekeyed =
+        signRoster(firstRoster, "--replace", site.resolveSibling("keys-2/" + SITE_ID + ".request"));
+    publishRoster(rekeyed);
+
+    publishRoster(signRoster(rekeyed, "--revoke", SITE_ID));
+    federation.isMethodBlocked = _ -> false;
+
+    assertThat(federation.awaitResult(1).getSiteCount()).isEqualTo(8);
+  }
+
+  @Test
+  void pendingRostersTogetherReplaceAtMostTwoKeyHolders() throws Exception {
+    startPaidRound(1);
+    Path second = signRoster(firstRoster, "--replace", requestHolder(0), requestHolder(1));
+    Path third = signRoster(second, "--replace", requestHolder(2));
+    publishRoster(second);
+
+    assertThat(
+            runCommand("roster", "publish", federation.directory.path(), third, "--timeout=60")
+                .err())
+        .contains("4 of those that stay have their data", "Nothing is published");
+  }
+
+  private Path requestHolder(int index) {
+    String id = "keyholder-" + index;
+    Path machine = path.resolve("new-" + id);
+    runSuccessfully(
+        List.of("enrol", "request", machine, "--id", id, "--role=keyholder"),
+        List.of("--address", Consortium.allocateServerAddress()),
+        List.of(
+            "--root-public-key", Hashes.toHex(federation.roster.getRootPublicKeys().getLast())));
+    return machine.resolve(id + ".request");
+  }
+
+  @Test
   void nationalReplicaCannotHaveADraftCertified() throws Exception {
     startPaidRound(1);
     NodeConfig national = federation.getStartedConfig(NATIONAL_ID);
