@@ -2,11 +2,12 @@
 
 It runs small rounds back to back for about 12 minutes, pauses training shortly before the replica's next Raft snapshot, stops the replica
 with SIGTERM and starts it up to 3 times. The control pauses shortly after a snapshot instead. With --large-heap, the
-restarts get -Xmx1g.
+restarts get -Xmx1g. With --upgrade-from, that release runs until the replica cannot start, and PRODUCT replaces it.
 """
 
 import re
 import time
+from pathlib import Path
 
 from limits_federation import LARGE_HEAP_ENVIRONMENT, Federation
 
@@ -19,6 +20,7 @@ def add_arguments(parser):
     parser.add_argument("--version-count", type=int, default=1512)
     parser.add_argument("--replica-count", type=int, default=1)
     parser.add_argument("--large-heap", action="store_true")
+    parser.add_argument("--upgrade-from", type=Path)
 
 
 def get_snapshot_index(federation, replica_id):
@@ -35,7 +37,7 @@ def wait_for_snapshot(federation, replica_id):
 
 def check_restart(arguments, work_directory):
     federation = Federation(
-        arguments.product,
+        arguments.upgrade_from or arguments.product,
         work_directory,
         'name = "restart"\nrecord_count = 20\n[model]\ndimension = 4000\n'
         '[privacy]\nplanned_rounds = 26000\n[schedule]\nperiod = "0s"\n'
@@ -62,6 +64,14 @@ def check_restart(arguments, work_directory):
     federation.stop_processes(replica_id)
     if arguments.large_heap:
         federation.environments[replica_id] = LARGE_HEAP_ENVIRONMENT
+    if arguments.upgrade_from:
+        federation.start_processes(replica_id)
+        require_within(lambda: federation.list_exited([replica_id]), 120, "the earlier release runs out of heap")
+        require_condition(federation.list_out_of_memory([replica_id]), "the replica exited for another reason")
+        federation.stop_processes(*federation.processes)
+        (work_directory / f"{replica_id}.log").unlink()
+        federation.product = arguments.product
+        federation.start_processes(*set(federation.list_servers()) - {replica_id}, *federation.site_groups)
     for attempt in range(ATTEMPT_COUNT):
         federation.start_processes(replica_id)
         if not wait_until(lambda: federation.list_exited([replica_id]), 45):

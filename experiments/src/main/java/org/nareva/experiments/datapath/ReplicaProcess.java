@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -240,17 +242,18 @@ final class ReplicaProcess extends AggregatorGrpc.AggregatorImplBase {
     }
 
     @Override
-    public byte[] createSnapshot() {
-      return acceptedIds.stream()
-          .map(id -> id.hash() + " " + id.size())
-          .collect(Collectors.joining("\n"))
-          .getBytes(UTF_8);
+    public void writeSnapshot(OutputStream output) throws IOException {
+      output.write(
+          acceptedIds.stream()
+              .map(id -> id.hash() + " " + id.size())
+              .collect(Collectors.joining("\n"))
+              .getBytes(UTF_8));
     }
 
     @Override
-    public void restoreSnapshot(byte[] snapshot) {
+    public void restoreSnapshot(InputStream input) throws IOException {
       acceptedIds.clear();
-      new String(snapshot, UTF_8).lines().forEach(line -> apply(line.getBytes(UTF_8)));
+      new String(input.readAllBytes(), UTF_8).lines().forEach(line -> apply(line.getBytes(UTF_8)));
     }
 
     @Override

@@ -1,14 +1,9 @@
 package org.nareva.documents;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,10 +21,6 @@ import org.nareva.protocol.v1.VersionOrBuilder;
  * chain, so whatever certifies or recovers it does so for every task. Immutable.
  */
 public final class TaskIndex {
-  /** By last record, whose hash covers all earlier ones. */
-  private static final Cache<ByteString, TaskIndex> CACHE =
-      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(8).build();
-
   /**
    * One task.
    *
@@ -62,29 +53,7 @@ public final class TaskIndex {
           records,
           Map.of(Task.FIRST_ID, new Entry(Task.FIRST_ID, Signed.getDefaultInstance(), numbers, 0)));
     }
-    return CACHE.asMap().computeIfAbsent(records.getLast(), _ -> scanRecords(List.copyOf(records)));
-  }
-
-  private static TaskIndex scanRecords(List<ByteString> records) {
-    Map<String, List<Integer>> numbersById = new LinkedHashMap<>();
-    Map<String, Integer> trainedCounts = new HashMap<>();
-    for (int number = 0; number < records.size(); number++) {
-      Version version = Versions.parse(records.get(number));
-      String id = version.getTask().getId();
-      numbersById.computeIfAbsent(id, _ -> new ArrayList<>()).add(number);
-      trainedCounts.merge(
-          id, version.getRound() > 0 && !id.equals(Task.FIRST_ID) ? 1 : 0, Integer::sum);
-    }
-    Map<String, Entry> entries = new LinkedHashMap<>();
-    numbersById.forEach(
-        (id, numbers) -> {
-          Signed definition =
-              Versions.parse(records.get(numbers.getFirst())).getTask().getDefinition();
-          entries.put(
-              id,
-              new Entry(id, definition, List.copyOf(numbers), trainedCounts.getOrDefault(id, 0)));
-        });
-    return new TaskIndex(records, entries);
+    return new TaskIndex(records, ChainSummary.of(records).entriesById);
   }
 
   public boolean hasSeveralTasks() {
@@ -116,9 +85,23 @@ public final class TaskIndex {
 
   /** Returns the task's newest record that approves a version. */
   public Optional<Version> findApproval(String id) {
-    return getTask(id).numbers().reversed().stream()
-        .map(number -> Versions.parse(records.get(number)))
-        .filter(version -> version.getApprovedVersion() > 0)
+    return Optional.ofNullable(ChainSummary.of(records).approvalNumbersById.get(getTask(id).id()))
+        .map(number -> Versions.parse(records.get(number)));
+  }
+
+  /** Returns the newest record of any task that approves a version. */
+  public Optional<ByteString> findLastApproval() {
+    return ChainSummary.of(records).approvalNumbersById.values().stream()
+        .max(Integer::compare)
+        .map(records::get);
+  }
+
+  /** Returns the first record with {@code requestId}. */
+  public Optional<ByteString> findRequest(ByteString requestId) {
+    return ChainSummary.of(records)
+        .findRequestNumbers(requestId)
+        .mapToObj(records::get)
+        .filter(record -> Versions.parse(record).getRequestId().equals(requestId))
         .findFirst();
   }
 

@@ -44,6 +44,7 @@ public final class KeyHolderNode implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("disk-probe").factory());
   private final RpcServer server;
+  private final CheckpointFile file;
   private final DrainState drain;
   private final ApprovedHeaders headers;
   private final HolderCheckpoint checkpoint;
@@ -62,6 +63,7 @@ public final class KeyHolderNode implements AutoCloseable {
     drain = service.drain;
     headers = service.headers;
     this.server = server;
+    this.file = file;
     long intervalMillis = DISK_PROBE_INTERVAL.toMillis();
     var _ =
         diskProber.scheduleWithFixedDelay(
@@ -133,5 +135,6 @@ public final class KeyHolderNode implements AutoCloseable {
     server.close();
     headers.close();
     var _ = MoreExecutors.shutdownAndAwaitTermination(diskProber, CLOSE_TIMEOUT);
+    file.close();
   }
 }

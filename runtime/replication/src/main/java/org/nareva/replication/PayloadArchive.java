@@ -1,52 +1,74 @@
 package org.nareva.replication;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import org.nareva.storage.BlobId;
 
 /**
- * The payloads that a state keeps for a long time. The state updates it, and the replica reads only
- * the changes, so its work for a commit does not depend on the archive's size. Thread-safe.
+ * The payloads that a state keeps for a long time. The state reports its changes, so the replica's
+ * work for a commit and its memory do not depend on the archive's size. Thread-safe.
  */
-public final class PayloadArchive {
-  private final Map<BlobId, Boolean> requiredById = new ConcurrentHashMap<>();
+public abstract class PayloadArchive {
+  static final int MAX_CHANGE_COUNT = 1024;
+
+  /**
+   * Payloads that may have been added or removed.
+   *
+   * @param isComplete if false, any other payload may have changed too
+   */
+  public record Changes(List<BlobId> ids, boolean isComplete) {}
+
   private List<BlobId> changedIds = new ArrayList<>();
+  private boolean hasAllChanges = true;
 
-  /** Keeps {@code id}. A replica that lacks it fetches it only if {@code isRequired}. */
-  public synchronized void addPayload(BlobId id, boolean isRequired) {
-    requiredById.merge(id, isRequired, Boolean::logicalOr);
-    changedIds.add(id);
+  /** Returns an archive of the required payloads in {@code ids}, a thread-safe live view. */
+  public static PayloadArchive of(Set<BlobId> ids) {
+    return new PayloadArchive() {
+      @Override
+      public boolean contains(BlobId id) {
+        return ids.contains(id);
+      }
+
+      @Override
+      public boolean isRequired(BlobId id) {
+        return ids.contains(id);
+      }
+
+      @Override
+      public Iterator<BlobId> iterateIds() {
+        return ids.iterator();
+      }
+    };
   }
 
-  /** Takes the content of {@code other}. A payload of both archives is never absent meanwhile. */
-  public synchronized void replaceContent(PayloadArchive other) {
-    changedIds.addAll(requiredById.keySet());
-    changedIds.addAll(other.requiredById.keySet());
-    requiredById.putAll(other.requiredById);
-    requiredById.keySet().retainAll(other.requiredById.keySet());
+  /** Returns whether the replica keeps {@code id}. */
+  public abstract boolean contains(BlobId id);
+
+  /** Returns whether a replica that lacks {@code id} fetches it. */
+  public abstract boolean isRequired(BlobId id);
+
+  /**
+   * Returns every payload, from a random position on. It may repeat some, and add some that {@link
+   * #contains} denies. The iterator tolerates concurrent changes.
+   */
+  public abstract Iterator<BlobId> iterateIds();
+
+  /** The state calls this after it has changed. It reads a bounded part of {@code ids}. */
+  public final synchronized void recordChanges(Iterator<BlobId> ids) {
+    while (changedIds.size() < MAX_CHANGE_COUNT && ids.hasNext()) {
+      changedIds.add(ids.next());
+    }
+    hasAllChanges &= !ids.hasNext();
   }
 
-  public boolean contains(BlobId id) {
-    return requiredById.containsKey(id);
-  }
-
-  public boolean isRequired(BlobId id) {
-    return Objects.equals(requiredById.get(id), true);
-  }
-
-  /** The iterator tolerates concurrent changes. */
-  public Iterator<BlobId> iterateIds() {
-    return requiredById.keySet().iterator();
-  }
-
-  /** Returns the payloads that were added or removed since the previous call. */
-  public synchronized List<BlobId> drainChanges() {
-    List<BlobId> changes = changedIds;
+  /** Returns the changes since the previous call. */
+  public final synchronized Changes drainChanges() {
+    var changes = new Changes(Collections.unmodifiableList(changedIds), hasAllChanges);
     changedIds = new ArrayList<>();
+    hasAllChanges = true;
     return changes;
   }
 }

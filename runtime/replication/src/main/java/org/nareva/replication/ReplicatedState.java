@@ -1,5 +1,8 @@
 package org.nareva.replication;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Set;
 import org.nareva.storage.BlobId;
@@ -13,10 +16,10 @@ public interface ReplicatedState {
   /** Applies a committed command. An exception terminates the replica. */
   byte[] apply(byte[] command);
 
-  byte[] createSnapshot();
+  void writeSnapshot(OutputStream output) throws IOException;
 
   /** Replaces the whole state. It can be called at any time, on a replica that lags. */
-  void restoreSnapshot(byte[] snapshot);
+  void restoreSnapshot(InputStream input) throws IOException;
 
   /**
    * Returns the payloads that applied commands named and that are still needed. The replica keeps
@@ -42,7 +45,7 @@ public interface ReplicatedState {
 
   /** Returns further payloads in use. It is called once, and the state updates the result. */
   default PayloadArchive getArchive() {
-    return new PayloadArchive();
+    return PayloadArchive.of(Set.of());
   }
 
   /**

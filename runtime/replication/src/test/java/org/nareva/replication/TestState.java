@@ -2,12 +2,16 @@ package org.nareva.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,7 +34,8 @@ final class TestState implements ReplicatedState {
   private final List<String> commands = new ArrayList<>();
   private final Set<BlobId> inUse = new HashSet<>();
   private final Set<BlobId> reserved = new HashSet<>();
-  private final PayloadArchive archive = new PayloadArchive();
+  private final Set<BlobId> archivedIds = ConcurrentHashMap.newKeySet();
+  private final PayloadArchive archive = PayloadArchive.of(archivedIds);
 
   private final Duration backgroundCopyDelay;
 
@@ -69,9 +74,10 @@ final class TestState implements ReplicatedState {
       inUse.remove(id);
       reserved.remove(id);
       if (words[0].equals("archive")) {
-        var content = new PayloadArchive();
-        content.addPayload(id, /* isRequired= */ true);
-        archive.replaceContent(content);
+        archivedIds.add(id);
+        List<BlobId> changedIds = List.copyOf(archivedIds);
+        archivedIds.retainAll(Set.of(id));
+        archive.recordChanges(changedIds.iterator());
       } else if (!words[0].equals("drop")) {
         (words[0].equals("use") ? inUse : reserved).add(id);
       }
@@ -81,12 +87,13 @@ final class TestState implements ReplicatedState {
   }
 
   @Override
-  public synchronized byte[] createSnapshot() {
-    return String.join("\n", commands).getBytes(UTF_8);
+  public synchronized void writeSnapshot(OutputStream output) throws IOException {
+    output.write(String.join("\n", commands).getBytes(UTF_8));
   }
 
   @Override
-  public synchronized void restoreSnapshot(byte[] snapshot) {
+  public synchronized void restoreSnapshot(InputStream input) throws IOException {
+    byte[] snapshot = input.readAllBytes();
     commands.clear();
     inUse.clear();
     reserved.clear();

@@ -2,78 +2,106 @@ package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.aggregator.ScriptedLeader;
 import org.nareva.aggregator.state.Chains;
-import org.nareva.aggregator.state.Rounds;
-import org.nareva.aggregator.state.ServedVersions;
-import org.nareva.config.Identity;
-import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.aggregator.state.HistoryGenerator;
+import org.nareva.aggregator.state.StoredFiles;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.client.Blobs;
+import org.nareva.config.FederationDirectory;
+import org.nareva.config.Member;
+import org.nareva.config.Roster;
+import org.nareva.storage.BlobId;
+import org.nareva.storage.DurableFiles;
 
-/** Compares the work of all nodes at 100 and 2,000 versions, by the bytes that they allocate. */
-@EnabledIfSystemProperty(named = "nareva.history.measure", matches = "true")
+/** Runs a federation whose history exceeds every page, batch and cache of a replica or holder. */
 class LongHistoryTest {
-  private static final int ROUND_COUNT = 10;
-  private static final int IDLE_SECONDS = 20;
+  private static final int ROUND_COUNT = 1200;
 
-  private record Work(long bytesPerIdleSecond, long bytesPerRound) {}
+  @TempDir Path directory;
 
   @Test
   @Timeout(900)
-  void idleAndRoundWorkDoNotGrow(@TempDir Path directory) throws Exception {
-    try (var federation = new InProcessFederation(directory, List.of(8), 1, 100)) {
+  void emptiedNodesAndANationalRecoveryKeepEveryVersion() throws Exception {
+    FederationDirectory nodes;
+    try (var federation = new InProcessFederation(directory, List.of(8), 3, 2 * ROUND_COUNT)) {
+      nodes = federation.directory;
       federation.startNodes();
-      assertThat(federation.getLatestVersion().getNumber()).isZero();
-      var _ = measureWork(federation, 1); // Loads the classes.
+      assertThat(federation.runOneRound().getVersion()).isEqualTo(1);
+    }
+    HistoryGenerator.appendVersions(nodes, ROUND_COUNT, 0);
+    Roster roster = nodes.loadOperator().getRoster();
+    String regionalId = roster.getReplicas(roster.getRegionIds().getFirst()).getFirst().id();
+    String holderId = roster.getKeyHolders().getFirst().id();
 
-      Work early = measureWork(federation, 100);
-      Work late = measureWork(federation, 2000);
+    List<Path> unusedFiles = writeUnusedFiles(nodes.loadNode(regionalId).getDataDirectory());
 
-      assertThat(late.bytesPerIdleSecond()).isLessThan(early.bytesPerIdleSecond() * 5 / 4);
-      assertThat(late.bytesPerRound()).isLessThan(early.bytesPerRound() * 11 / 10);
+    GroupState state;
+    try (var federation = new InProcessFederation(nodes)) {
+      federation.startNodes();
+      assertThat(federation.runOneRound().getVersion()).isEqualTo(ROUND_COUNT + 3);
+      state = getNationalState(federation);
+      InProcessFederation.waitUntil(() -> unusedFiles.stream().allMatch(Files::notExists));
+      for (String id : List.of(regionalId, "national-0", holderId)) {
+        federation.stopNode(id);
+        DurableFiles.deleteRecursively(nodes.loadNode(id).getDataDirectory());
+        federation.startNode(id);
+      }
+      InProcessFederation.waitUntil(() -> federation.getKeyHolder(holderId).isReady());
+      awaitGeneratedFiles(nodes, regionalId, state);
+      awaitGeneratedFiles(nodes, "national-0", state);
+    }
+
+    for (Member replica : roster.getReplicas(Roster.NATIONAL_GROUP)) {
+      DurableFiles.deleteRecursively(nodes.loadNode(replica.id()).getDataDirectory());
+    }
+    try (var federation = new InProcessFederation(nodes)) {
+      federation.startNodes();
+      assertThat(federation.getLatestVersion().getNumber()).isEqualTo(ROUND_COUNT + 3);
+      GroupState recovered = getNationalState(federation);
+      assertThat(Chains.listVersions(recovered)).isEqualTo(Chains.listVersions(state));
+      assertThat(recovered.getRecovery().getMissingVersionsList()).isEmpty();
+      assertThat(federation.runOneRound().getVersion()).isEqualTo(ROUND_COUNT + 4);
     }
   }
 
-  private static Work measureWork(InProcessFederation federation, int versionCount)
+  private static List<Path> writeUnusedFiles(Path dataDirectory) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      byte[] content = {(byte) index};
+      Path file = dataDirectory.resolve("payloads/" + BlobId.compute(content).toFileName());
+      files.add(Files.write(file, content));
+    }
+    return files;
+  }
+
+  private static GroupState getNationalState(InProcessFederation federation) throws Exception {
+    return new ScriptedLeader(
+            federation.getAggregator(federation.awaitLeaderId(Roster.NATIONAL_GROUP)))
+        .getState();
+  }
+
+  private static void awaitGeneratedFiles(FederationDirectory nodes, String id, GroupState state)
       throws Exception {
-    var leader = new ScriptedLeader(federation.getAggregator("national-0"));
-    Identity operator = federation.directory.loadOperator().getIdentity();
-    while (Chains.countVersions(leader.getState()) < versionCount) {
-      leader.supplyModel(operator);
-    }
+    Set<String> expectedNames =
+        Chains.listVersions(state).subList(0, ROUND_COUNT).stream()
+            .flatMap(record -> StoredFiles.listReplayFiles(record).stream())
+            .map(file -> Blobs.toId(file).toFileName())
+            .collect(Collectors.toSet());
+    Path payloads = nodes.loadNode(id).getDataDirectory().resolve("payloads");
     InProcessFederation.waitUntil(
-        () -> ServedVersions.isServed(leader.getState(), versionCount - 1));
-    Thread.sleep(Duration.ofSeconds(IDLE_SECONDS)); // The region copies the files.
-
-    long startBytes = countAllocatedBytes();
-    Thread.sleep(Duration.ofSeconds(IDLE_SECONDS));
-    long idleEndBytes = countAllocatedBytes();
-    long lastRound = leader.getState().getRound().getNumber() + ROUND_COUNT;
-    federation.resumeTraining();
-    InProcessFederation.waitUntil(() -> leader.getState().getRound().getNumber() > lastRound);
-    var work =
-        new Work(
-            (idleEndBytes - startBytes) / IDLE_SECONDS,
-            (countAllocatedBytes() - idleEndBytes) / ROUND_COUNT);
-    federation.control(ControlRequest.newBuilder().setSetPaused(true));
-    InProcessFederation.waitUntil(() -> !Rounds.isInProgress(leader.getState().getRound()));
-
-    assertThat(Chains.countVersions(leader.getState())).isGreaterThan(versionCount + ROUND_COUNT);
-    System.out.printf(
-        "%d versions: %s, snapshot of %d bytes%n",
-        versionCount, work, leader.getState().getSerializedSize());
-    return work;
-  }
-
-  private static long countAllocatedBytes() {
-    return ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getTotalThreadAllocatedBytes();
+        () ->
+            expectedNames.stream().filter(name -> Files.notExists(payloads.resolve(name))).count(),
+        absentCount -> absentCount == 0);
   }
 }

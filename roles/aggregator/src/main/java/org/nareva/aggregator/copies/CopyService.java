@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.nareva.aggregator.group.LocalReplica;
@@ -120,9 +119,10 @@ public final class CopyService extends CopiesGrpc.CopiesImplBase {
     sendReply(
         response,
         () -> {
-          Set<BlobRef> files = Set.copyOf(replica.readLinearizable().getCopies().getFilesList());
+          var _ = replica.readLinearizable();
           return createBitmap(
-              query.getFilesCount(), index -> files.contains(query.getFiles(index)));
+              query.getFilesCount(),
+              index -> replica.applied.files.isCopied(query.getFiles(index)));
         });
   }
 
@@ -133,7 +133,6 @@ public final class CopyService extends CopiesGrpc.CopiesImplBase {
         response,
         () -> {
           GroupState state = replica.readLinearizable();
-          Set<BlobRef> files = Set.copyOf(state.getCopies().getFilesList());
           List<ByteString> records = RegionalRecords.listFinalRecords(state);
           int firstNumber = Math.clamp(range.getFirstNumber(), 0, records.size());
           int endNumber = Math.clamp(range.getEndNumber(), firstNumber, records.size());
@@ -141,7 +140,7 @@ public final class CopyService extends CopiesGrpc.CopiesImplBase {
               Math.min(endNumber - firstNumber, CopyAuditor.PAGE_SIZE),
               index ->
                   FileRetention.listAuditedFiles(records, firstNumber + index).stream()
-                      .allMatch(files::contains));
+                      .allMatch(replica.applied.files::isCopied));
         });
   }
 

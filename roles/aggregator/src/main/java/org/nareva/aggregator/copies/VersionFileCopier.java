@@ -159,7 +159,7 @@ public final class VersionFileCopier {
       return;
     }
     try {
-      boolean isListed = getCopies().getFilesList().contains(file);
+      boolean isListed = isCopied(file);
       Set<String> holderIds = isListed ? replica.getPayloads().findPossibleHolders(id) : Set.of();
       if (isListed && replica.group.isLeader() && holderIds.isEmpty()) {
         removeFiles(Set.of(file));
@@ -187,19 +187,26 @@ public final class VersionFileCopier {
 
   /** Runs until the thread is interrupted. */
   public void copyFiles() throws IOException, InterruptedException {
+    long previousCount = getCopies().getServedCount();
     while (true) {
       hasUnlistedFile = false;
       CopyState copies = getCopies();
       Selection selection =
           FileRetention.selectFiles(
-              copies, replica.getRoster().getRegionIds(), replica.config.getSelf().group());
+              copies,
+              replica.applied.files,
+              previousCount,
+              replica.getRoster().getRegionIds(),
+              replica.config.getSelf().group());
       if (!selection.removableFiles().isEmpty()) {
         removeFiles(selection.removableFiles());
       }
-      Set<BlobRef> storedFiles = Set.copyOf(copies.getFilesList());
+      previousCount = copies.getServedCount();
       prefetchModel(copies);
       for (List<BlobRef> files : selection.requiredFiles()) {
-        if (!storedFiles.containsAll(files) && tryCopyVersion(files) && hasNewChain(copies)) {
+        if (!files.stream().allMatch(this::isCopied)
+            && tryCopyVersion(files)
+            && hasNewChain(copies)) {
           break;
         }
       }
@@ -216,8 +223,7 @@ public final class VersionFileCopier {
   /** Stores the next round's model, unless that round opens at once and fetches it itself. */
   private void prefetchModel(CopyState copies) throws IOException, InterruptedException {
     Optional<BlobRef> model =
-        RegionalRecords.findPrefetchedFile(copies)
-            .filter(file -> !copies.getFilesList().contains(file));
+        RegionalRecords.findPrefetchedFile(copies).filter(file -> !isCopied(file));
     BooleanSupplier isNeeded =
         () -> isInRound() && model.equals(Optional.of(nationalView.get().getModel()));
     if (model.isPresent() && !replica.applied.stateChanged.waitUntil(isNeeded, PREFETCH_DELAY)) {
@@ -253,8 +259,7 @@ public final class VersionFileCopier {
 
   /** Returns false if the national group has lost one of {@code files}. */
   boolean tryCopyVersion(List<BlobRef> files) throws IOException, InterruptedException {
-    List<BlobRef> storedFiles = getCopies().getFilesList();
-    List<BlobRef> absentFiles = files.stream().filter(file -> !storedFiles.contains(file)).toList();
+    List<BlobRef> absentFiles = files.stream().filter(file -> !isCopied(file)).toList();
     if (absentFiles.stream().mapToLong(BlobRef::getSize).sum() > LARGE_VERSION_SIZE) {
       // The link from the national tier is idle while sites upload, and between spaced rounds.
       Signal viewChanged = replica.applied.viewChanged;
@@ -282,7 +287,7 @@ public final class VersionFileCopier {
     Lock lock = fileLocks.get(file);
     lock.lockInterruptibly();
     try {
-      if (!getCopies().getFilesList().contains(file)) {
+      if (!isCopied(file)) {
         storeFile(file, isRequested);
       }
     } finally {
@@ -342,6 +347,10 @@ public final class VersionFileCopier {
   private boolean hasNewChain(CopyState known) {
     CopyState current = getCopies();
     return hasUnlistedFile || current.getServedCount() != known.getServedCount();
+  }
+
+  private boolean isCopied(BlobRef file) {
+    return replica.applied.files.isCopied(file);
   }
 
   private CopyState getCopies() {

@@ -2,6 +2,10 @@ package org.nareva.aggregator.group;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -13,6 +17,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.state.Assignments;
+import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Derivations;
 import org.nareva.aggregator.state.GroupTransitions;
@@ -53,12 +58,13 @@ public final class AppliedState implements ReplicatedState {
   /** The input files that this leader has stored for the version that it is about to commit. */
   public final Set<BlobId> offeredFiles = ConcurrentHashMap.newKeySet();
 
-  public final FileIndex files = new FileIndex();
+  public final FileIndex files;
 
   /** Times the application of each entry, which includes the listener's calls. */
   public final WorkMonitor work = new WorkMonitor(System::nanoTime);
 
   private final Tier tier;
+  private final MappedPages pages;
   private final Consumer<AggregatorEvent> listener;
   private final BooleanSupplier isLeader;
   private volatile Supplier<byte[]> attachmentSource = () -> new byte[0];
@@ -73,7 +79,11 @@ public final class AppliedState implements ReplicatedState {
 
   private boolean hasCurrentFormat;
 
-  AppliedState(Tier tier, Consumer<AggregatorEvent> listener, BooleanSupplier isLeader) {
+  /** {@code directory} gets the unlinked files that keep the history off the heap. */
+  public AppliedState(
+      Tier tier, Path directory, Consumer<AggregatorEvent> listener, BooleanSupplier isLeader) {
+    pages = new MappedPages(directory);
+    files = new FileIndex(pages);
     this.tier = tier;
     this.listener = listener;
     this.isLeader = isLeader;
@@ -137,7 +147,7 @@ public final class AppliedState implements ReplicatedState {
       oldLog = OldLog.create(tier);
     }
     oldLog.applyEntry(entry);
-    publishState(oldLog.convertState());
+    publishState(oldLog.convertState(), /* isSuccessor= */ false);
   }
 
   private byte[] applyEntry(Command command) {
@@ -174,7 +184,7 @@ public final class AppliedState implements ReplicatedState {
                   listener.accept(
                       regionId.isEmpty() ? event : new AggregatorEvent.Adopted(regionId, event)));
     }
-    publishState(after);
+    publishState(Chains.createPages(after, pages), /* isSuccessor= */ true);
     if (command.hasAccept() && GroupTransitions.isSealImplied(tier, after)) {
       var _ =
           applyCommand(
@@ -187,25 +197,35 @@ public final class AppliedState implements ReplicatedState {
   }
 
   @Override
-  public byte[] createSnapshot() {
-    return oldLog == null ? current.state().toByteArray() : oldLog.createSnapshot().toByteArray();
+  public void writeSnapshot(OutputStream output) throws IOException {
+    if (oldLog == null) {
+      StateSnapshots.writeState(current.state(), output);
+    } else {
+      oldLog.createSnapshot().writeTo(output);
+    }
   }
 
   @Override
-  public void restoreSnapshot(byte[] snapshot) {
-    ByteString bytes = ByteString.copyFrom(snapshot);
-    GroupState state = Rounds.parseCommitted(GroupState.parser(), bytes);
+  public void restoreSnapshot(InputStream input) throws IOException {
+    StateSnapshots.Content content = StateSnapshots.readContent(input, pages);
+    GroupState state = Rounds.parseCommitted(GroupState.parser(), content.remainder());
     hasCurrentFormat = state.getFormatVersion() >= Commands.OLDEST_FORMAT_VERSION;
     if (hasCurrentFormat) {
       GroupTransitions.requireFormatVersion(state.getFormatVersion());
       oldLog = null;
-      state = state.toBuilder().setFormatVersion(Commands.FORMAT_VERSION).build();
+      state =
+          Chains.createPages(
+              state.toBuilder()
+                  .mergeFrom(content.pages())
+                  .setFormatVersion(Commands.FORMAT_VERSION)
+                  .build(),
+              pages);
     } else {
       oldLog = OldLog.create(tier);
-      oldLog.restoreSnapshot(bytes);
+      oldLog.restoreSnapshot(content.remainder());
       state = oldLog.convertState();
     }
-    publishState(state);
+    publishState(state, /* isSuccessor= */ false);
   }
 
   @Override
@@ -286,9 +306,9 @@ public final class AppliedState implements ReplicatedState {
     return tier == Tier.NATIONAL;
   }
 
-  private void publishState(GroupState next) {
+  private void publishState(GroupState next, boolean isSuccessor) {
     TimedState previous = current;
-    files.update(previous.state(), next);
+    files.update(next, isSuccessor);
     int knownRosterCount = previous.state().getRostersCount();
     Round previousRound = previous.state().getRound();
     boolean newRound = next.getRound().getNumber() != previousRound.getNumber();

@@ -1,76 +1,231 @@
 package org.nareva.aggregator.group;
 
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.nareva.aggregator.state.Chains;
+import org.nareva.aggregator.state.CopyTransitions;
 import org.nareva.aggregator.state.Derivations;
+import org.nareva.aggregator.state.FileRetention;
+import org.nareva.aggregator.state.GroupTransitions;
+import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.RecoveryTransitions;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.StoredFiles;
+import org.nareva.aggregator.v1.CommittedRoster;
+import org.nareva.aggregator.v1.FileChange;
 import org.nareva.aggregator.v1.GroupState;
-import org.nareva.aggregator.v1.PendingVersion;
 import org.nareva.client.Blobs;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Version;
 import org.nareva.replication.PayloadArchive;
 import org.nareva.storage.BlobId;
 
-/** The files of the applied state's versions and rosters, by hash. One thread updates it. */
-public final class FileIndex {
-  final PayloadArchive archive = new PayloadArchive();
-  private volatile Map<BlobId, Integer> numbersByDerivedFile = new ConcurrentHashMap<>();
+/**
+ * The files of the applied state's versions, rosters and copies. The indexes only find the records
+ * of a file, and each answer is computed from those records. One thread updates it.
+ */
+public final class FileIndex implements FileRetention.Files {
+  final PayloadArchive archive =
+      new PayloadArchive() {
+        @Override
+        public boolean contains(BlobId id) {
+          return isStored(Blobs.toRef(id), /* mustBeRequired= */ false);
+        }
+
+        @Override
+        public boolean isRequired(BlobId id) {
+          return isStored(Blobs.toRef(id), /* mustBeRequired= */ true);
+        }
+
+        @Override
+        public Iterator<BlobId> iterateIds() {
+          return toIds(listAllFiles(state));
+        }
+      };
+
+  private final MappedPages store;
+  private volatile GroupState state = GroupTransitions.INITIAL_STATE;
+  private final VersionFileIndex versionFiles;
+  private final VersionFileIndex recordFiles;
+  private volatile CopiedFileIndex copiedFiles;
+
+  FileIndex(MappedPages store) {
+    this.store = store;
+    versionFiles = new VersionFileIndex(() -> Chains.listVersions(state), store);
+    recordFiles = new VersionFileIndex(() -> Chains.listRecords(state.getCopies()), store);
+    copiedFiles = new CopiedFileIndex(List.of(), store);
+  }
 
   /** Returns the number of a version whose derivation yields {@code id}. */
   public Optional<Integer> findDerivingVersion(BlobId id) {
-    return Optional.ofNullable(numbersByDerivedFile.get(id));
+    BlobRef file = Blobs.toRef(id);
+    GroupState current = state;
+    Optional<Integer> lostNumber = Optional.empty();
+    for (int number : findVersions(current, file).toList()) {
+      if (Derivations.getDerivedFiles(parseVersion(current, number)).contains(file)) {
+        if (RecoveryTransitions.hasFiles(current, number)) {
+          return Optional.of(number);
+        }
+        lostNumber = Optional.of(number);
+      }
+    }
+    return lostNumber;
   }
 
   /** Returns whether a version or a roster has {@code id}, even if it is lost. */
   public boolean contains(BlobId id) {
-    return archive.contains(id) || numbersByDerivedFile.containsKey(id);
+    return archive.contains(id) || findDerivingVersion(id).isPresent();
   }
 
-  boolean isPublished(GroupState state, BlobId id) {
+  @Override
+  public boolean isCopied(BlobRef file) {
+    return copiedFiles.containsFile(file);
+  }
+
+  @Override
+  public boolean isReplayFile(BlobRef file) {
+    List<ByteString> records = Chains.listRecords(state.getCopies());
+    return recordFiles
+        .findNumbers(file)
+        .anyMatch(
+            number ->
+                number < records.size()
+                    && StoredFiles.listReplayFiles(records.get(number)).contains(file));
+  }
+
+  boolean isPublished(GroupState current, BlobId id) {
     return archive.isRequired(id)
-        || Derivations.listPendingVersions(state).stream()
+        || Derivations.listPendingVersions(current).stream()
             .anyMatch(version -> Derivations.getInputFiles(version).contains(Blobs.toRef(id)))
         || findDerivingVersion(id)
-            .filter(number -> RecoveryTransitions.hasFiles(state, number))
+            .filter(number -> RecoveryTransitions.hasFiles(current, number))
             .isPresent();
   }
 
-  /** Reads the whole chain only after a recovery or a change of the roster. */
-  void update(GroupState previous, GroupState next) {
-    if (!StoredFiles.isExtension(previous, next)) {
-      var index = new FileIndex();
-      StoredFiles.listOtherFiles(next)
-          .forEach(file -> index.archive.addPayload(Blobs.toId(file), /* isRequired= */ true));
-      index.addVersions(next, 0);
-      numbersByDerivedFile = index.numbersByDerivedFile;
-      archive.replaceContent(index.archive);
-    } else if (Chains.countVersions(previous) != Chains.countVersions(next)
-        || previous.getPendingVersionsCount() != next.getPendingVersionsCount()) {
-      addVersions(next, Derivations.getFirstPendingNumber(previous));
-    }
+  private boolean isStored(BlobRef file, boolean mustBeRequired) {
+    GroupState current = state;
+    return isCopied(file)
+        || findVersions(current, file)
+            .anyMatch(number -> isVersionFile(current, number, file, mustBeRequired))
+        || listRosterFiles(current).contains(file);
   }
 
-  private void addVersions(GroupState state, int firstNumber) {
-    List<Long> pendingNumbers =
-        state.getPendingVersionsList().stream().map(PendingVersion::getNumber).toList();
-    for (int number = firstNumber; number < Chains.countVersions(state); number++) {
-      boolean hasFiles = RecoveryTransitions.hasFiles(state, number);
-      List<BlobRef> derivedFiles =
-          Derivations.getDerivedFiles(Rounds.parseVersion(Chains.getVersion(state, number)));
-      for (BlobRef file : derivedFiles) {
-        numbersByDerivedFile.merge(
-            Blobs.toId(file), number, (earlier, later) -> hasFiles ? later : earlier);
-      }
-      // Each replica derives a pending version itself, and keeps what it has of a missing one.
-      boolean isPending = pendingNumbers.contains((long) number);
-      for (BlobRef file : StoredFiles.listVersionFiles(state, number)) {
-        archive.addPayload(Blobs.toId(file), hasFiles && !isPending);
-      }
+  private static boolean isVersionFile(
+      GroupState state, int number, BlobRef file, boolean mustBeRequired) {
+    if (!StoredFiles.listVersionFiles(state, number).contains(file)) {
+      return false;
     }
+    if (!mustBeRequired || isRequiredVersion(state, number)) {
+      return true;
+    }
+    // The index has only the first of a roster's records.
+    return parseVersion(state, number).getRoster().equals(file)
+        && IntStream.range(number, Chains.countVersions(state))
+            .filter(later -> isRequiredVersion(state, later))
+            .limit(1)
+            .anyMatch(later -> parseVersion(state, later).getRoster().equals(file));
+  }
+
+  /** Each replica derives a pending version itself, and keeps what it has of a missing one. */
+  private static boolean isRequiredVersion(GroupState state, int number) {
+    return RecoveryTransitions.hasFiles(state, number)
+        && state.getPendingVersionsList().stream().noneMatch(each -> each.getNumber() == number);
+  }
+
+  private Stream<Integer> findVersions(GroupState current, BlobRef file) {
+    return versionFiles.findNumbers(file).filter(number -> number < Chains.countVersions(current));
+  }
+
+  /**
+   * Follows the applied state.
+   *
+   * @param isSuccessor whether {@code next} follows from the last state by one transition
+   */
+  void update(GroupState next, boolean isSuccessor) {
+    GroupState previous = state;
+    List<ByteString> changes = Chains.listFileChanges(next.getCopies());
+    if (isSuccessor) {
+      copiedFiles.setChanges(changes);
+    } else {
+      copiedFiles = new CopiedFileIndex(changes, store);
+    }
+    state = next;
+    archive.recordChanges(
+        toIds(
+            isSuccessor && hasSameLosses(previous, next)
+                ? listChangedFiles(previous, next)
+                : Iterables.concat(listAllFiles(previous), listAllFiles(next))));
+  }
+
+  private static boolean hasSameLosses(GroupState previous, GroupState next) {
+    return previous
+        .getRecovery()
+        .getMissingVersionsList()
+        .equals(next.getRecovery().getMissingVersionsList());
+  }
+
+  private static Iterable<BlobRef> listChangedFiles(GroupState previous, GroupState next) {
+    List<Iterable<BlobRef>> files = new ArrayList<>();
+    List<BlobRef> copies = Lists.transform(listFileChanges(next), CopyTransitions::getFile);
+    files.add(copies.subList(listFileChanges(previous).size(), copies.size()));
+    files.add(listRosterFiles(next).subList(previous.getRostersCount(), next.getRostersCount()));
+    int commonCount =
+        RecordChains.countCommonRecords(Chains.listVersions(previous), Chains.listVersions(next));
+    files.add(Iterables.concat(listVersionFiles(previous, commonCount)));
+    files.add(
+        Iterables.concat(
+            listVersionFiles(
+                next,
+                previous.getPendingVersionsCount() == next.getPendingVersionsCount()
+                        && commonCount == Chains.countVersions(next)
+                    ? commonCount
+                    : Math.min(commonCount, Derivations.getFirstPendingNumber(previous)))));
+    return Iterables.concat(files);
+  }
+
+  private static Iterable<BlobRef> listAllFiles(GroupState state) {
+    return Iterables.concat(
+        listRosterFiles(state),
+        Iterables.transform(
+            Iterables.filter(rotateRandomly(listFileChanges(state)), each -> !each.getIsRemoval()),
+            CopyTransitions::getFile),
+        Iterables.concat(rotateRandomly(listVersionFiles(state, 0))));
+  }
+
+  private static List<List<BlobRef>> listVersionFiles(GroupState state, int firstNumber) {
+    return Lists.transform(
+        ContiguousSet.closedOpen(firstNumber, Chains.countVersions(state)).asList(),
+        number -> StoredFiles.listVersionFiles(state, number));
+  }
+
+  private static List<FileChange> listFileChanges(GroupState state) {
+    return Lists.transform(Chains.listFileChanges(state.getCopies()), CopyTransitions::parseChange);
+  }
+
+  private static List<BlobRef> listRosterFiles(GroupState state) {
+    return Lists.transform(state.getRostersList(), CommittedRoster::getFile);
+  }
+
+  private static <T> Iterable<T> rotateRandomly(List<T> list) {
+    int index = ThreadLocalRandom.current().nextInt(list.size() + 1);
+    return Iterables.concat(list.subList(index, list.size()), list.subList(0, index));
+  }
+
+  private static Iterator<BlobId> toIds(Iterable<BlobRef> files) {
+    return Iterators.transform(files.iterator(), Blobs::toId);
+  }
+
+  private static Version parseVersion(GroupState state, int number) {
+    return Rounds.parseVersion(Chains.getVersion(state, number));
   }
 }

@@ -96,7 +96,10 @@ public final class LocalReplica implements AutoCloseable {
     AtomicReference<Optional<ReplicaGroup>> started = new AtomicReference<>(Optional.empty());
     applied =
         new AppliedState(
-            tier, listener, () -> started.get().filter(ReplicaGroup::isLeader).isPresent());
+            tier,
+            config.getDataDirectory(),
+            listener,
+            () -> started.get().filter(ReplicaGroup::isLeader).isPresent());
     group = ReplicaGroup.start(GroupConfigs.create(config), applied);
     started.set(Optional.of(group));
     work = group.getHealthProbes().work;

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.group;
 
+import com.google.common.collect.Iterators;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -29,11 +30,12 @@ public record StoredReplica(Tier tier, boolean hasPeers) implements ReplicaBacku
 
   @Override
   public ReplicaBackup.Log readLog(Path dataDirectory) throws IOException {
-    var state = new AppliedState(tier, _ -> {}, () -> false);
+    var state = new AppliedState(tier, dataDirectory, _ -> {}, () -> false);
     LogReplay.LastEntry last = LogReplay.replayLog(dataDirectory, state);
     PayloadArchive archive = state.getArchive();
     Map<BlobId, Boolean> requiredById = new HashMap<>();
-    archive.iterateIds().forEachRemaining(id -> requiredById.put(id, archive.isRequired(id)));
+    Iterators.filter(archive.iterateIds(), archive::contains)
+        .forEachRemaining(id -> requiredById.put(id, archive.isRequired(id)));
     return new ReplicaBackup.Log(requiredById, createProgress(state.getCurrent().state(), last));
   }
 

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.Stream;
 import org.nareva.aggregator.state.RecordChains;
 import org.nareva.config.Task;
 import org.nareva.documents.TaskIndex;
@@ -61,8 +60,7 @@ public record TaskVersions(VersionSource source) {
       return source.getVersion(number);
     } catch (RefusedException e) {
       if (e.getReason() != Reason.NOT_FOUND
-          || source.listFinalRecords().stream()
-              .noneMatch(bytes -> Versions.parse(bytes).hasTask())) {
+          || !TaskIndex.of(source.listFinalRecords()).hasSeveralTasks()) {
         throw e;
       }
       return source.getVersion(OptionalLong.empty());
@@ -106,6 +104,6 @@ public record TaskVersions(VersionSource source) {
       throw new RefusedException(
           Reason.BUSY, "the latest record does not extend this replica's records");
     }
-    return TaskIndex.of(Stream.concat(stored.stream(), missing.reversed().stream()).toList());
+    return TaskIndex.of(RecordChains.concatenate(stored, missing.reversed()));
   }
 }

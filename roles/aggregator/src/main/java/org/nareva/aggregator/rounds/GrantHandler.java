@@ -65,7 +65,7 @@ final class GrantHandler {
 
   /** Returns an issuer that decides all its requests on the state at the first. */
   RoundRole.GrantIssuer createIssuer() {
-    Supplier<Snapshot> snapshot = Suppliers.memoize(this::takeSnapshot)::get;
+    Supplier<Snapshot> snapshot = Suppliers.memoize(this::takeSnapshot);
     return (siteId, request, receivedAtNanos) ->
         answerRequest(snapshot.get(), siteId, request, receivedAtNanos);
   }

@@ -81,7 +81,8 @@ public final class Subscriptions {
   /** Sends the view of {@code timed} on each stream that lacks it. */
   void publishView(AppliedState.TimedState timed, PolicyClock clock) {
     Optional<RoundView> view = role.createView(timed.state());
-    Optional<SignedVersion> announcement = RegionalRecords.findAnnouncement(timed.state());
+    Optional<SignedVersion> announcement =
+        RegionalRecords.findAnnouncement(timed.state(), replica.applied.files::isCopied);
     long rosterVersion = replica.getRoster().getVersion();
     Directives directives = createDirectives();
     Optional<RoundRole.GrantIssuer> issuer = role.createGrantIssuer();

@@ -13,6 +13,7 @@ import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.ServedVersions;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.documents.TaskIndex;
 import org.nareva.documents.Versions;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.ChainRequest;
@@ -56,8 +57,9 @@ public final class NationalVersions implements VersionSource {
 
   private ByteString readApproval() throws InterruptedException {
     long latest = Versions.parse(readRecord(OptionalLong.empty())).getNumber();
-    return RecordChains.findApproval(
-            Chains.listVersions(replica.getState()).subList(0, (int) latest + 1))
+    List<ByteString> chain = Chains.listVersions(replica.getState()).subList(0, (int) latest + 1);
+    return TaskIndex.of(chain)
+        .findLastApproval()
         .orElseThrow(() -> new RefusedException(Reason.NOT_FOUND, "no version is approved"));
   }
 

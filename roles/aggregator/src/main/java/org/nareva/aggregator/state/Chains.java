@@ -9,8 +9,9 @@ import org.nareva.aggregator.v1.GroupStateOrBuilder;
 
 /** The lists of a group's state that grow with every version. */
 public final class Chains {
-  /** Part of the snapshot format. */
+  // Both are part of the snapshot format.
   private static final int RECORD_PAGE_LENGTH = 128;
+  private static final int CHANGE_PAGE_LENGTH = 1024;
 
   private Chains() {}
 
@@ -32,6 +33,32 @@ public final class Chains {
   public static PagedList listRecords(CopyStateOrBuilder copies) {
     return new PagedList(
         copies.getRecordPagesList(), RECORD_PAGE_LENGTH, copies.getRecentRecordsList());
+  }
+
+  /** Returns a region's serialized {@code FileChange} messages, oldest first. */
+  public static PagedList listFileChanges(CopyStateOrBuilder copies) {
+    return new PagedList(
+        copies.getFileChangePagesList(), CHANGE_PAGE_LENGTH, copies.getRecentFileChangesList());
+  }
+
+  /** Returns a state with the same lists, whose older elements are in pages. */
+  public static GroupState createPages(GroupState state, Page.Store store) {
+    if (listVersions(state).hasFullPage()) {
+      return setVersions(state, listVersions(state).createPages(store)).build();
+    }
+    CopyState copies = state.getCopies();
+    if (!listRecords(copies).hasFullPage() && !listFileChanges(copies).hasFullPage()) {
+      return state;
+    }
+    PagedList changes = listFileChanges(copies).createPages(store);
+    return state.toBuilder()
+        .setCopies(
+            setRecords(copies, listRecords(copies).createPages(store))
+                .clearFileChangePages()
+                .addAllFileChangePages(changes.pages)
+                .clearRecentFileChanges()
+                .addAllRecentFileChanges(changes.tail))
+        .build();
   }
 
   /** Discards the versions from {@code count} on. */

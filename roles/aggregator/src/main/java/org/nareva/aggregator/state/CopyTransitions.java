@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.nareva.aggregator.v1.CopyCommand;
 import org.nareva.aggregator.v1.CopyState;
+import org.nareva.aggregator.v1.FileChange;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.documents.Versions;
@@ -23,19 +24,32 @@ public final class CopyTransitions {
     CopyState.Builder next = copies.toBuilder();
     switch (command.getKindCase()) {
       case STORE_CHAIN -> next = storeChain(copies, command.getStoreChain()).toBuilder();
-      case ADD_FILE -> {
-        if (!copies.getFilesList().contains(command.getAddFile())) {
-          next.addFiles(command.getAddFile());
-        }
-      }
+      case ADD_FILE -> next.addRecentFileChanges(createChange(command.getAddFile(), false));
       case REMOVE_FILES -> {
-        List<BlobRef> files = new ArrayList<>(copies.getFilesList());
-        files.removeAll(command.getRemoveFiles().getFilesList());
-        next.clearFiles().addAllFiles(files);
+        for (BlobRef file : command.getRemoveFiles().getFilesList()) {
+          next.addRecentFileChanges(createChange(file, true));
+        }
       }
       case KIND_NOT_SET -> throw new IllegalStateException("copy command has an unknown kind");
     }
     return state.toBuilder().setCopies(next).build();
+  }
+
+  private static ByteString createChange(BlobRef file, boolean isRemoval) {
+    return FileChange.newBuilder()
+        .setHash(file.getHash())
+        .setSize(file.getSize())
+        .setIsRemoval(isRemoval)
+        .build()
+        .toByteString();
+  }
+
+  public static FileChange parseChange(ByteString change) {
+    return Rounds.parseCommitted(FileChange.parser(), change);
+  }
+
+  public static BlobRef getFile(FileChange change) {
+    return BlobRef.newBuilder().setHash(change.getHash()).setSize(change.getSize()).build();
   }
 
   /** An update changes nothing unless it attaches to the stored chain and keeps its served part. */

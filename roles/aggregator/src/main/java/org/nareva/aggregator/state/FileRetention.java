@@ -30,6 +30,9 @@ public final class FileRetention {
   /** Bounds the derived files of recent versions, which only shorten a restore or a read. */
   private static final long MAX_MODEL_SIZE = 512L << 20;
 
+  /** Bounds their age, and thereby the records that a selection reads. */
+  static final int MAX_MODEL_AGE = 128;
+
   /**
    * Larger weights would take the link from the next round's delta, so only checkpoints have them.
    */
@@ -47,6 +50,15 @@ public final class FileRetention {
       List<List<BlobRef>> requiredFiles,
       List<BlobRef> newestModelFiles,
       Set<BlobRef> removableFiles) {}
+
+  /** Answers questions about a region's state without a scan of it. */
+  public interface Files {
+    /** Returns whether the region lists {@code file}. */
+    boolean isCopied(BlobRef file);
+
+    /** Returns whether {@link StoredFiles#listReplayFiles} has {@code file} for any record. */
+    boolean isReplayFile(BlobRef file);
+  }
 
   private FileRetention() {}
 
@@ -66,9 +78,14 @@ public final class FileRetention {
         : StoredFiles.listUnderivedFiles(records.get(number));
   }
 
-  public static Selection selectFiles(CopyState copies, List<String> regionIds, String regionId) {
+  /**
+   * Reads only the records that were recent at the previous selection, and later ones.
+   *
+   * @param previousCount the served count at the previous selection, whose removable files are gone
+   */
+  public static Selection selectFiles(
+      CopyState copies, Files files, long previousCount, List<String> regionIds, String regionId) {
     List<ByteString> records = Chains.listRecords(copies).subList(0, (int) copies.getServedCount());
-    Set<BlobRef> storedFiles = Set.copyOf(copies.getFilesList());
     TaskIndex index = TaskIndex.of(records);
     List<BlobRef> approvedFiles =
         index.listTasks().stream()
@@ -81,37 +98,54 @@ public final class FileRetention {
             .toList();
     List<List<BlobRef>> requiredFiles = new ArrayList<>(List.of(approvedFiles));
     List<BlobRef> newestModelFiles = List.of();
-    Set<BlobRef> retainedFiles = new HashSet<>(approvedFiles);
-    Set<BlobRef> removableFiles = new LinkedHashSet<>();
-    Set<Long> lostNumbers = new HashSet<>();
-    long modelSize = 0;
-    for (int number = records.size() - 1; number >= 0; number--) {
-      Version version = Rounds.parseVersion(records.get(number));
-      lostNumbers.addAll(version.getLostVersionsList());
-      List<BlobRef> replayFiles = StoredFiles.listReplayFiles(records.get(number));
-      List<BlobRef> modelFiles = Derivations.getDerivedModelFiles(version);
+    for (int number = records.size() - 1;
+        number >= Math.max(0, records.size() - RECENT_COUNT);
+        number--) {
       int age = records.size() - 1 - number;
       if ((age < ASSIGNED_COUNT && orderRegions(regionIds, number).indexOf(regionId) < COPY_COUNT)
-          || (age < RECENT_COUNT && storedFiles.containsAll(listAuditedFiles(records, number)))) {
+          || listAuditedFiles(records, number).stream().allMatch(files::isCopied)) {
+        Version version = Rounds.parseVersion(records.get(number));
         boolean isLarge =
             version.hasDelta() && version.getWeights().getSize() > MAX_COPIED_WEIGHTS_SIZE;
-        newestModelFiles = requiredFiles.size() == 1 && !isLarge ? modelFiles : newestModelFiles;
-        requiredFiles.add(replayFiles);
+        if (requiredFiles.size() == 1 && !isLarge) {
+          newestModelFiles = Derivations.getDerivedModelFiles(version);
+        }
+        requiredFiles.add(StoredFiles.listReplayFiles(records.get(number)));
       }
-      retainedFiles.addAll(replayFiles);
-      List<BlobRef> storedModelFiles =
-          modelFiles.stream().distinct().filter(storedFiles::contains).toList();
+    }
+    Set<BlobRef> removableFiles = findOldModelFiles(records, files, previousCount);
+    approvedFiles.forEach(removableFiles::remove);
+    removableFiles.removeIf(files::isReplayFile);
+    return new Selection(requiredFiles, newestModelFiles, removableFiles);
+  }
+
+  private static Set<BlobRef> findOldModelFiles(
+      List<ByteString> records, Files files, long previousCount) {
+    Set<BlobRef> retainedFiles = new HashSet<>();
+    Set<BlobRef> oldFiles = new LinkedHashSet<>();
+    Set<Long> lostNumbers = new HashSet<>();
+    long modelSize = 0;
+    long firstNumber = Math.max(0, previousCount - MAX_MODEL_AGE);
+    for (int number = records.size() - 1; number >= firstNumber; number--) {
+      Version version = Rounds.parseVersion(records.get(number));
+      lostNumbers.addAll(version.getLostVersionsList());
+      List<BlobRef> modelFiles =
+          Derivations.getDerivedModelFiles(version).stream()
+              .distinct()
+              .filter(files::isCopied)
+              .toList();
       boolean isFirstModel = modelSize == 0;
-      modelSize += storedModelFiles.stream().mapToLong(BlobRef::getSize).sum();
+      modelSize += modelFiles.stream().mapToLong(BlobRef::getSize).sum();
+      boolean isRecent =
+          records.size() - number <= MAX_MODEL_AGE && (isFirstModel || modelSize <= MAX_MODEL_SIZE);
       // A version next to a lost one cannot be replayed.
       boolean isRetained =
-          isFirstModel
-              || modelSize <= MAX_MODEL_SIZE
+          isRecent
               || lostNumbers.contains((long) number)
               || lostNumbers.contains((long) Versions.getParentNumber(version));
-      (isRetained ? retainedFiles : removableFiles).addAll(storedModelFiles);
+      (isRetained ? retainedFiles : oldFiles).addAll(modelFiles);
     }
-    removableFiles.removeAll(retainedFiles);
-    return new Selection(requiredFiles, newestModelFiles, removableFiles);
+    oldFiles.removeAll(retainedFiles);
+    return oldFiles;
   }
 }

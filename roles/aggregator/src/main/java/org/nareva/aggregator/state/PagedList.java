@@ -8,13 +8,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
-import java.util.function.UnaryOperator;
 
 /**
- * An immutable list whose older elements are in {@link Pages} of equal length. A read touches one
- * element, so a caller that copies the list moves all of it to the heap.
+ * An immutable list whose older elements are in pages of equal length. A read touches one element,
+ * so a caller that copies the list moves all of it to the heap.
  */
 public final class PagedList extends AbstractList<ByteString> implements RandomAccess {
+  /** The handle of each {@link Page}. */
   final List<ByteString> pages;
 
   /** The elements that follow the pages. */
@@ -36,7 +36,7 @@ public final class PagedList extends AbstractList<ByteString> implements RandomA
   @Override
   public ByteString get(int index) {
     return Objects.checkIndex(index, size()) < countPaged()
-        ? Pages.readElement(pages.get(index / pageLength), index % pageLength)
+        ? Page.fromHandle(pages.get(index / pageLength)).readElement(index % pageLength)
         : tail.get(index - countPaged());
   }
 
@@ -54,12 +54,12 @@ public final class PagedList extends AbstractList<ByteString> implements RandomA
     return tail.size() >= 2 * pageLength;
   }
 
-  /** Returns an equal list with a short tail. {@code store} may move each new page off the heap. */
-  PagedList createPages(UnaryOperator<ByteString> store) {
+  /** Returns an equal list with a short tail. */
+  PagedList createPages(Page.Store store) {
     List<ByteString> allPages = new ArrayList<>(pages);
     int index = 0;
     for (; tail.size() - index >= 2 * pageLength; index += pageLength) {
-      allPages.add(store.apply(Pages.encode(tail.subList(index, index + pageLength))));
+      allPages.add(Page.create(tail.subList(index, index + pageLength), store).createHandle());
     }
     return new PagedList(allPages, pageLength, tail.subList(index, tail.size()));
   }

@@ -1,8 +1,9 @@
 package org.nareva.aggregator.state;
 
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.nareva.documents.Versions;
 import org.nareva.protocol.Hashes;
@@ -21,11 +22,20 @@ public final class RecordChains {
 
   private RecordChains() {}
 
-  /** Returns the newest record of {@code chain} that approves a version. */
-  public static Optional<ByteString> findApproval(List<ByteString> chain) {
-    return chain.reversed().stream()
-        .filter(record -> Rounds.parseVersion(record).getApprovedVersion() > 0)
-        .findFirst();
+  /** Returns the length of the common prefix of two chains that start at version 0. */
+  public static int countCommonRecords(List<ByteString> first, List<ByteString> second) {
+    int count = Math.min(first.size(), second.size());
+    while (count > 0 && !first.get(count - 1).equals(second.get(count - 1))) {
+      count--;
+    }
+    return count;
+  }
+
+  /** Returns a view of {@code prefix} followed by {@code records}, which copies neither. */
+  public static List<ByteString> concatenate(List<ByteString> prefix, List<ByteString> records) {
+    return Lists.transform(
+        ContiguousSet.closedOpen(0, prefix.size() + records.size()).asList(),
+        index -> index < prefix.size() ? prefix.get(index) : records.get(index - prefix.size()));
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.state;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -49,7 +50,7 @@ public final class RecoveryPolicy {
     long usedRound = ownRound;
     boolean isBehind = hasLostEntries || certified.getEpoch() > state.getRecovery().getEpoch();
     if (state.getRecovery().getInProgress()) {
-      List<Version> chain = Chains.listVersions(state).stream().map(Rounds::parseVersion).toList();
+      List<Version> chain = Lists.transform(Chains.listVersions(state), Rounds::parseVersion);
       addRestoredVersions(finish, state, chain);
       usedRound = chain.stream().mapToLong(Version::getRound).reduce(ownRound, Math::max);
       isBehind = true;
@@ -135,13 +136,15 @@ public final class RecoveryPolicy {
         finish.setPauseCause("the files of an operator's version were lost in a restore");
       }
     }
-    List<ByteString> records = new ArrayList<>(Chains.listVersions(state));
     lostNumbersByTask.forEach(
         (id, numbers) -> {
           Version.Builder restored =
               createRestoredVersion(state, chain.get(baseNumbers.getOrDefault(id, 0)), numbers);
-          records.add(TaskIndex.of(records).appendVersion(restored).build().toByteString());
-          finish.addRestoredVersions(records.getLast());
+          List<ByteString> records =
+              RecordChains.concatenate(
+                  Chains.listVersions(state), finish.getRestoredVersionsList());
+          finish.addRestoredVersions(
+              TaskIndex.of(records).appendVersion(restored).build().toByteString());
         });
   }
 

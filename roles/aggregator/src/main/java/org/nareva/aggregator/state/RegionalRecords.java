@@ -3,6 +3,7 @@ package org.nareva.aggregator.state;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.nareva.aggregator.v1.CopyState;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.RecordSignatures;
@@ -66,12 +67,13 @@ public final class RegionalRecords {
   }
 
   /** Returns the version that sites can fetch from this region before the next round. */
-  public static Optional<SignedVersion> findAnnouncement(GroupState state) {
+  public static Optional<SignedVersion> findAnnouncement(
+      GroupState state, Predicate<BlobRef> isCopied) {
     CopyState copies = state.getCopies();
     return Rounds.isInProgress(state.getRound())
         ? Optional.empty()
         : findPrefetchedFile(copies)
-            .filter(copies.getFilesList().reversed()::contains)
+            .filter(isCopied)
             .flatMap(_ -> findSignedVersion(state, copies.getServedCount() - 1));
   }
 

@@ -150,9 +150,7 @@ public final class Rounds {
 
   /** Returns the serialized version that an operator's request saved. */
   public static Optional<ByteString> findPublished(GroupState state, ByteString requestId) {
-    return Chains.listVersions(state).stream()
-        .filter(version -> parseVersion(version).getRequestId().equals(requestId))
-        .findAny();
+    return Tasks.getIndex(state).findRequest(requestId);
   }
 
   static int getChildIndex(Round round, String childId) {

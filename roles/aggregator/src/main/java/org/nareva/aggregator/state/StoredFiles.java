@@ -68,30 +68,6 @@ public final class StoredFiles {
             MAX_CHECKPOINT_INTERVAL);
   }
 
-  /** Returns the rosters, and a region's copies of versions' files. */
-  public static List<BlobRef> listOtherFiles(GroupState state) {
-    List<BlobRef> files = new ArrayList<>(state.getCopies().getFilesList());
-    state.getRostersList().forEach(roster -> files.add(roster.getFile()));
-
-    return files;
-  }
-
-  /**
-   * Returns whether the files of {@code next} are those of {@code previous} and of new versions.
-   */
-  public static boolean isExtension(GroupState previous, GroupState next) {
-    int count = Chains.countVersions(previous);
-    return Chains.countVersions(next) >= count
-        && (count == 0
-            || Chains.getVersion(next, count - 1).equals(Chains.getVersion(previous, count - 1)))
-        && previous.getRostersCount() == next.getRostersCount()
-        && previous.getCopies().getFilesList().equals(next.getCopies().getFilesList())
-        && previous
-            .getRecovery()
-            .getMissingVersionsList()
-            .equals(next.getRecovery().getMissingVersionsList());
-  }
-
   /**
    * Returns whether version {@code number} is neither certified nor of format 1, which served each
    * record at once.

@@ -3,6 +3,7 @@ package org.nareva.aggregator.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +30,8 @@ class CommandBatcherTest {
       ByteString command, List<BlobId> payloads, CompletableFuture<byte[]> result) {}
 
   private final BlockingQueue<LogEntry> entries = new LinkedBlockingQueue<>();
-  private final AppliedState state = new AppliedState(Tier.REGIONAL, _ -> {}, () -> true);
+  private final AppliedState state =
+      new AppliedState(Tier.REGIONAL, Path.of("unused"), _ -> {}, () -> true);
   private CommandBatcher batcher = new CommandBatcher(this::appendEntry, Duration.ofDays(1));
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,13 +22,10 @@ class FileRetentionTest {
   void rotationAssignsOnlyTheNewestVersionsToTwoRegions(int regionCount) {
     List<ByteString> records = TestChains.createChain(300, 4000L << 20);
     List<String> regionIds = IntStream.range(0, regionCount).mapToObj(Integer::toString).toList();
-    CopyState withoutFiles = createCopies(records).toBuilder().clearFiles().build();
 
     List<List<BlobRef>> copies =
         regionIds.stream()
-            .flatMap(
-                id ->
-                    FileRetention.selectFiles(withoutFiles, regionIds, id).requiredFiles().stream())
+            .flatMap(id -> selectFiles(records, regionIds, id, _ -> false).requiredFiles().stream())
             .toList();
 
     for (int number = 0; number < records.size(); number++) {
@@ -40,10 +38,8 @@ class FileRetentionTest {
   @Test
   void onlyOldDerivedFilesAreRemoved() {
     List<ByteString> records = createRoundRecords();
-    BlobRef replacedFile = createFile("a replaced history's", 1);
-    CopyState copies = createCopies(records).toBuilder().addFiles(replacedFile).build();
 
-    assertThat(FileRetention.selectFiles(copies, REGION_IDS, "west").removableFiles())
+    assertThat(selectFiles(records, REGION_IDS, "west").removableFiles())
         .containsExactly(getWeights(records, 2), getWeights(records, 1), getWeights(records, 0));
   }
 
@@ -58,8 +54,7 @@ class FileRetentionTest {
             .toByteString());
 
     for (String id : REGION_IDS) {
-      FileRetention.Selection selection =
-          FileRetention.selectFiles(createCopies(records), REGION_IDS, id);
+      FileRetention.Selection selection = selectFiles(records, REGION_IDS, id);
       assertThat(selection.requiredFiles().getFirst()).containsExactly(getWeights(records, 1));
       assertThat(selection.removableFiles()).doesNotContain(getWeights(records, 1));
     }
@@ -87,10 +82,32 @@ class FileRetentionTest {
     return BlobRef.newBuilder().setHash(ByteString.copyFromUtf8(name)).setSize(size).build();
   }
 
-  private static CopyState createCopies(List<ByteString> records) {
-    CopyState.Builder copies =
-        CopyState.newBuilder().addAllRecentRecords(records).setServedCount(records.size());
-    records.forEach(record -> copies.addAllFiles(RecordChains.getFiles(record)));
-    return copies.build();
+  /** The region lists every file, also those that no record names. */
+  private static FileRetention.Selection selectFiles(
+      List<ByteString> records, List<String> regionIds, String regionId) {
+    return selectFiles(records, regionIds, regionId, _ -> true);
+  }
+
+  private static FileRetention.Selection selectFiles(
+      List<ByteString> records,
+      List<String> regionIds,
+      String regionId,
+      Predicate<BlobRef> isCopied) {
+    CopyState copies =
+        CopyState.newBuilder().addAllRecentRecords(records).setServedCount(records.size()).build();
+    var files =
+        new FileRetention.Files() {
+          @Override
+          public boolean isCopied(BlobRef file) {
+            return isCopied.test(file);
+          }
+
+          @Override
+          public boolean isReplayFile(BlobRef file) {
+            return records.stream()
+                .anyMatch(record -> StoredFiles.listReplayFiles(record).contains(file));
+          }
+        };
+    return FileRetention.selectFiles(copies, files, 0, regionIds, regionId);
   }
 }

@@ -27,12 +27,28 @@ final class BlobTransaction {
     }
   }
 
+  /**
+   * Stored records, which a walk along a chain skips.
+   *
+   * @param hash of the newest, which is the last of {@code count} records
+   * @param nextHash of the predecessor of the oldest, which is the last of {@code nextCount}
+   */
+  record StoredRange(ByteString hash, long count, ByteString nextHash, long nextCount) {
+    static final StoredRange EMPTY = new StoredRange(ByteString.EMPTY, 0, ByteString.EMPTY, 0);
+  }
+
+  private static final String KEY_PREFIX = "blob/";
+
   final Map<String, ByteString> writes = new HashMap<>();
+
+  /** Valid once {@link #writes} are stored. A long chain's next page continues after it. */
+  StoredRange storedRange;
 
   private final CheckpointStore store;
   private final Map<ByteString, ByteString> offeredBlobs = new HashMap<>();
 
-  BlobTransaction(CheckpointStore store, List<ByteString> blobs) {
+  BlobTransaction(CheckpointStore store, List<ByteString> blobs, StoredRange storedRange) {
+    this.storedRange = storedRange;
     this.store = store;
     blobs.forEach(blob -> offeredBlobs.put(Hashes.compute(blob), blob));
   }
@@ -61,7 +77,16 @@ final class BlobTransaction {
    */
   boolean extendsChain(Checkpoint checkpoint, Checkpoint prefix) throws MissingBlobException {
     ByteString hash = checkpoint.getRecordHash();
-    for (long count = checkpoint.getRecordCount(); count > prefix.getRecordCount(); count--) {
+    StoredRange known = storedRange;
+    long count = checkpoint.getRecordCount();
+    while (count > prefix.getRecordCount()) {
+      if (count == known.count
+          && hash.equals(known.hash)
+          && known.nextCount >= prefix.getRecordCount()) {
+        hash = known.nextHash;
+        count = known.nextCount;
+        continue;
+      }
       Version version = Versions.parse(retainBlob(hash));
       if (version.getNumber() != count - 1) {
         throw new RefusedException(
@@ -69,6 +94,11 @@ final class BlobTransaction {
             "record %d of the checkpoint has number %d".formatted(count - 1, version.getNumber()));
       }
       hash = version.getPreviousHash();
+      count--;
+      if (checkpoint.getRecordCount() - count > known.count - known.nextCount) {
+        storedRange =
+            new StoredRange(checkpoint.getRecordHash(), checkpoint.getRecordCount(), hash, count);
+      }
     }
     return checkpoint.getRecordCount() >= prefix.getRecordCount()
         && hash.equals(prefix.getRecordHash());
@@ -82,6 +112,10 @@ final class BlobTransaction {
   }
 
   static String getKey(ByteString hash) {
-    return "blob/" + Hashes.toHex(hash);
+    return KEY_PREFIX + Hashes.toHex(hash);
+  }
+
+  static boolean isBlobKey(String key) {
+    return key.startsWith(KEY_PREFIX);
   }
 }

@@ -1,5 +1,6 @@
 package org.nareva.keyholder.checkpoint;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -21,17 +22,24 @@ import org.nareva.storage.DurableFiles;
 
 /**
  * A {@link CheckpointStore} in one file, with one fsync for each write. The file is a sequence of
- * frames: a length, the payload's checksum, the checksum of those two, and a {@code HolderWrite}.
+ * frames: a length, the payload's checksum, the checksum of those two, and a {@code HolderWrite}. A
+ * rewrite moves the records and roster files to a {@link BlobArchive}, so the file stays small.
  */
-public final class CheckpointFile implements CheckpointStore {
+public final class CheckpointFile implements CheckpointStore, AutoCloseable {
   public static final String FILE_NAME = "checkpoint-5.log";
 
   private static final int HEADER_SIZE = 3 * Integer.BYTES;
   private static final long MIN_COMPACTION_SIZE = 4 << 20;
 
+  private static final long MIN_ARCHIVED_SIZE = 256 << 10;
+
+  /** Present once the archive has blobs that this file lacks. */
+  private static final String ARCHIVE_KEY = "archive";
+
   private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(2);
 
   private final Path file;
+  private final BlobArchive archive;
   private final Map<String, ByteString> entries = new ConcurrentHashMap<>();
 
   /** The bytes that may be appended before a rewrite. 0 while the file's end is in doubt. */
@@ -45,14 +53,27 @@ public final class CheckpointFile implements CheckpointStore {
   /** Reads the file in {@code dataDirectory}, if there is one. */
   public CheckpointFile(Path dataDirectory) throws IOException {
     file = dataDirectory.resolve(FILE_NAME);
+    archive = new BlobArchive(dataDirectory);
     if (!Files.notExists(file)) {
       readFrames(ByteBuffer.wrap(Files.readAllBytes(file)));
+    }
+    if (entries.containsKey(ARCHIVE_KEY) && Files.notExists(archive.file)) {
+      throw new IOException(
+          "%s is missing; delete %s, and this key holder inherits the others' state"
+              .formatted(archive.file, file));
     }
   }
 
   @Override
   public ByteString get(String key) {
-    return entries.getOrDefault(key, ByteString.EMPTY);
+    ByteString value = entries.getOrDefault(key, ByteString.EMPTY);
+    try {
+      return value.isEmpty() && BlobTransaction.isBlobKey(key) && entries.containsKey(ARCHIVE_KEY)
+          ? archive.readBlob(key)
+          : value;
+    } catch (IOException e) {
+      throw new RefusedException(Reason.STORAGE_FAILURE, "cannot read " + e.getMessage());
+    }
   }
 
   @Override
@@ -74,6 +95,7 @@ public final class CheckpointFile implements CheckpointStore {
           output.write(frame);
           output.getFD().sync();
         }
+        entries.putAll(changes);
       }
     } catch (IOException e) {
       hasFailedWrite = true;
@@ -83,7 +105,6 @@ public final class CheckpointFile implements CheckpointStore {
     }
     appendableSize = remainingSize;
     hasFailedWrite = false;
-    entries.putAll(changes);
   }
 
   @Override
@@ -114,6 +135,15 @@ public final class CheckpointFile implements CheckpointStore {
     }
   }
 
+  @Override
+  public void close() {
+    try {
+      archive.close();
+    } catch (IOException _) {
+      // Every write has been committed or refused.
+    }
+  }
+
   private void startOperation() {
     operationDeadlineNanos = OptionalLong.of(System.nanoTime() + OPERATION_TIMEOUT.toNanos());
   }
@@ -122,9 +152,17 @@ public final class CheckpointFile implements CheckpointStore {
   private long rewriteFile(Map<String, ByteString> changes) throws IOException {
     Map<String, ByteString> all = new HashMap<>(entries);
     all.putAll(changes);
-    byte[] frame = createFrame(all);
     DurableFiles.createDirectories(file.toAbsolutePath().resolveSibling(""));
+    Map<String, ByteString> blobs = Maps.filterKeys(all, BlobTransaction::isBlobKey);
+    if (blobs.values().stream().mapToLong(ByteString::size).sum() >= MIN_ARCHIVED_SIZE) {
+      archive.writeBlobs(blobs, /* mayCreate= */ !all.containsKey(ARCHIVE_KEY));
+      blobs.clear();
+      all.put(ARCHIVE_KEY, ByteString.copyFromUtf8(BlobArchive.FILE_NAME));
+    }
+    byte[] frame = createFrame(all);
     DurableFiles.write(file, frame);
+    entries.putAll(all);
+    entries.keySet().retainAll(all.keySet());
     return Math.max(MIN_COMPACTION_SIZE, frame.length);
   }
 

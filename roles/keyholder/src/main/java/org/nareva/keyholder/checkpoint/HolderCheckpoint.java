@@ -61,6 +61,8 @@ public final class HolderCheckpoint implements CheckpointHolder {
   /** Durable, except for the join nonce of a holder that has written nothing yet. */
   private volatile HolderState state;
 
+  private BlobTransaction.StoredRange storedRange = BlobTransaction.StoredRange.EMPTY;
+
   public HolderCheckpoint(
       CheckpointStore store,
       Supplier<Membership> membership,
@@ -377,11 +379,12 @@ public final class HolderCheckpoint implements CheckpointHolder {
 
   /** A long chain arrives in pages, each of which is stored. */
   private Vote runVote(List<ByteString> blobs, Voter voter) {
-    var transaction = new BlobTransaction(store, blobs);
+    var transaction = new BlobTransaction(store, blobs, storedRange);
     try {
       return Vote.newBuilder().setSignature(voter.castVote(transaction)).build();
     } catch (MissingBlobException e) {
       saveState(state.toBuilder(), transaction.writes);
+      storedRange = transaction.storedRange;
       return Vote.newBuilder().setMissingHash(e.hash).build();
     }
   }

@@ -10,9 +10,11 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.protocol.Hashes;
 
 class CheckpointFileTest {
   private static final ByteString FIRST = ByteString.copyFromUtf8("first");
@@ -68,6 +70,47 @@ class CheckpointFileTest {
 
     assertThat(Files.size(getFile())).isLessThan(6 << 20);
     assertThat(new CheckpointFile(directory).get("count 0")).isEqualTo(FIRST);
+  }
+
+  @Test
+  void recordsMoveToTheArchiveAndStayReadable() throws IOException {
+    List<ByteString> blobs = writeBlobs();
+
+    assertThat(Files.size(getFile())).isLessThan(5 << 20);
+    try (var store = new CheckpointFile(directory)) {
+      assertThat(blobs).allMatch(blob -> store.get(getKey(blob)).equals(blob));
+      assertThat(store.get(getKey(FIRST))).isEmpty();
+    }
+  }
+
+  @Test
+  void unreadableArchiveIsNeitherEmptyNorReplaced() throws IOException {
+    String key = getKey(writeBlobs().getFirst());
+    Path archive = directory.resolve(BlobArchive.FILE_NAME);
+    Path moved = directory.resolve("moved");
+
+    try (var store = new CheckpointFile(directory)) {
+      Files.move(archive, moved);
+      assertThatThrownBy(() -> store.get(key)).hasMessageContaining("STORAGE_FAILURE");
+      assertThatThrownBy(() -> new CheckpointFile(directory)).hasMessageContaining("is missing");
+      Files.move(moved, archive);
+      assertThat(store.get(key)).isNotEmpty();
+    }
+  }
+
+  private List<ByteString> writeBlobs() throws IOException {
+    List<ByteString> blobs =
+        IntStream.range(0, 100)
+            .mapToObj(index -> ByteString.copyFromUtf8(index + "x".repeat(128 << 10)))
+            .toList();
+    try (var store = new CheckpointFile(directory)) {
+      blobs.forEach(blob -> store.putAll(Map.of(getKey(blob), blob)));
+    }
+    return blobs;
+  }
+
+  private static String getKey(ByteString blob) {
+    return BlobTransaction.getKey(Hashes.compute(blob));
   }
 
   @Test

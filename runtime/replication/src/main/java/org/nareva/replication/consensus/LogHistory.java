@@ -1,6 +1,8 @@
 package org.nareva.replication.consensus;
 
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -258,6 +260,13 @@ final class LogHistory {
       history.addTerm(buffer.getLong(), new Term(buffer.getLong(), buffer.getLong()));
     }
     return history;
+  }
+
+  static LogHistory readFrom(InputStream input) throws IOException {
+    byte[] header = input.readNBytes(3 * Long.BYTES + Integer.BYTES);
+    int termCount = ByteBuffer.wrap(header).getInt(3 * Long.BYTES);
+    return readFrom(
+        ByteBuffer.wrap(Bytes.concat(header, input.readNBytes(3 * Long.BYTES * termCount))));
   }
 
   LogHistory createCopy() {

@@ -64,9 +64,9 @@ public final class LogReplay {
       }
     }
     if (newest != null) {
-      byte[] content =
-          SnapshotFormat.readFile(newest, MD5FileUtil.readStoredMd5ForFile(newest.toFile()));
-      state.restoreSnapshot(SnapshotFormat.readState(content));
+      var _ =
+          SnapshotFormat.restoreFile(
+              newest, MD5FileUtil.readStoredMd5ForFile(newest.toFile()), state);
     }
     return last;
   }

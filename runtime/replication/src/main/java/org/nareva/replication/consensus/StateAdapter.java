@@ -1,6 +1,7 @@
 package org.nareva.replication.consensus;
 
 import java.io.File;
+import java.io.IOError;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -35,7 +36,6 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.Futures;
 import org.nareva.replication.Monitors;
@@ -196,21 +196,19 @@ public final class StateAdapter extends BaseStateMachine {
     SingleFileSnapshotInfo snapshot = snapshots.loadLatestSnapshot();
     synchronized (stateLock) {
       if (snapshot != null) {
-        byte[] content = readSnapshot(snapshot);
-        state.restoreSnapshot(SnapshotFormat.readState(content));
+        FileInfo file = snapshot.getFile();
+        LogHistory restored =
+            SnapshotFormat.restoreFile(file.getPath(), file.getFileDigest(), state);
+        restored.addPosition(snapshot.getTermIndex());
+        restored.markCommitted(snapshot.getIndex());
         synchronized (historyLock) {
-          history = SnapshotFormat.readHistory(content, snapshot.getTermIndex());
+          history = restored;
         }
         setLastAppliedTermIndex(snapshot.getTermIndex());
       }
       getLifeCycle().transition(LifeCycle.State.RUNNING);
     }
     notifyApplied();
-  }
-
-  private static byte[] readSnapshot(SingleFileSnapshotInfo snapshot) throws IOException {
-    return SnapshotFormat.readFile(
-        snapshot.getFile().getPath(), snapshot.getFile().getFileDigest());
   }
 
   /** Ratis calls this before it moves a received snapshot into place and purges the log. */
@@ -238,7 +236,7 @@ public final class StateAdapter extends BaseStateMachine {
     SingleFileSnapshotInfo latest = snapshots.getLatestSnapshot();
     if (latest != null && latest.getIndex() >= minIndex) {
       try {
-        var _ = readSnapshot(latest);
+        SnapshotFormat.verifyFile(latest.getFile().getPath(), latest.getFile().getFileDigest());
         return latest;
       } catch (IOException e) {
         LOGGER.warn("{}: writing a new snapshot: {}", getId(), e.toString());
@@ -256,12 +254,15 @@ public final class StateAdapter extends BaseStateMachine {
         return Optional.empty();
       }
       TermIndex last = getLastAppliedTermIndex();
-      byte[] content = SnapshotFormat.encode(copyAppliedHistory(), state.createSnapshot());
       File file = snapshots.getSnapshotFile(last.getTerm(), last.getIndex());
-      MD5Hash checksum = SnapshotFormat.computeChecksum(content);
-      // The checksum is written first, so that no snapshot exists without one.
-      MD5FileUtil.saveMD5File(file, checksum);
-      DurableFiles.write(file.toPath(), content);
+      MD5Hash checksum;
+      try {
+        checksum = SnapshotFormat.writeFile(file.toPath(), copyAppliedHistory(), state);
+      } catch (IOError | InternalError e) {
+        // A part of the state is unreadable. A restart reloads it from the last snapshot.
+        fatalErrorHandler.accept(e);
+        throw new IOException(e);
+      }
       var snapshot = new SingleFileSnapshotInfo(new FileInfo(file.toPath(), checksum), last);
       snapshots.updateLatestSnapshot(snapshot);
       return Optional.of(snapshot);

@@ -397,6 +397,7 @@ final class Blob {
     Files.deleteIfExists(quarantineFile);
     closeAppendChannel();
     parity = null;
+    verifier = new PrefixVerifier(prefixFile, 0); // A used digest keeps a buffer of 4 KiB.
     verifiedTime = modified;
     origin = fileOrigin;
     length = id.size();

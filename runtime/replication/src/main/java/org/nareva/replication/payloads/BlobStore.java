@@ -2,6 +2,7 @@ package org.nareva.replication.payloads;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,10 +16,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.nareva.replication.PayloadArchive;
@@ -28,13 +30,19 @@ import org.nareva.storage.DurableFiles;
 
 /**
  * The payloads on this disk, and what protects each from deletion: a pin while a thread works on
- * it, or a lease until the state uses it.
+ * it, or a lease until the state uses it. Most archived payloads have only a file, and no slot.
  */
 public final class BlobStore {
   /** Covers the gap between a payload's arrival and the command that reserves or names it. */
   static final Duration TRANSFER_LEASE = Duration.ofSeconds(15);
 
   private static final Duration PUT_LEASE = Duration.ofMinutes(5);
+
+  /** Bounds the files that a start loads, and each list of {@link #archivedIds}. */
+  static final int MAX_IDLE_SLOT_COUNT = 1024;
+
+  /** A file without a slot is hashed again at its next read, which is slow from this size on. */
+  private static final long LARGE_FILE_SIZE = 1 << 20;
 
   public final WorkMonitor work = new WorkMonitor(System::nanoTime);
   private final Path payloadDirectory;
@@ -47,11 +55,19 @@ public final class BlobStore {
   /** The keys of {@link #slots}, without those found in the archive since their last pin. */
   private final Set<BlobId> deletionCandidates = Collections.synchronizedSet(new LinkedHashSet<>());
 
-  private final Set<BlobId> initialIds;
+  /** The other keys, for small and for large files, least recently used first. */
+  private final List<SequencedSet<BlobId>> archivedIds =
+      List.of(new LinkedHashSet<>(), new LinkedHashSet<>());
+
+  private final long startNanos = System.nanoTime();
+
+  /** Whether a file without a slot may be outside the archive. */
+  final AtomicBoolean needsSweep = new AtomicBoolean();
 
   /** A payload and its protection. The fields are guarded by the slot's monitor. */
   private static final class Slot {
     final Blob blob;
+    final boolean isInitial;
     int pinCount;
     long lastUnpinNanos = System.nanoTime();
     long leaseEndNanos = lastUnpinNanos;
@@ -59,6 +75,7 @@ public final class BlobStore {
 
     Slot(Blob blob) {
       this.blob = blob;
+      isInitial = blob.mayHaveCopy();
     }
 
     boolean isIdleSince(long nanos) {
@@ -123,34 +140,59 @@ public final class BlobStore {
     for (Path directory : List.of(payloadDirectory, uploadDirectory)) {
       DurableFiles.createDirectories(directory);
       DurableFiles.syncDirectory(directory); // A killed process may have left a rename unsynced.
-      try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
-        for (Path file : files) {
-          loadFile(file);
+    }
+    var _ = visitFiles(uploadDirectory, id -> loadFile(id, Integer.MAX_VALUE));
+    needsSweep.set(!visitPayloads(id -> loadFile(id, MAX_IDLE_SLOT_COUNT)));
+  }
+
+  /**
+   * Returns whether {@code id} was complete, or unreadable, on this disk at the start. That may
+   * also be said of a later payload that has left the archive.
+   */
+  boolean isInitial(BlobId id) {
+    Slot slot = slots.get(id);
+    return slot != null && slot.isInitial;
+  }
+
+  @FunctionalInterface
+  interface FileVisitor {
+    /** Returns whether the listing continues. */
+    boolean visitFile(BlobId id) throws IOException;
+  }
+
+  /** Streams the complete files, and returns whether {@code visitor} has accepted all. */
+  boolean visitPayloads(FileVisitor visitor) throws IOException {
+    return visitFiles(payloadDirectory, visitor);
+  }
+
+  private static boolean visitFiles(Path directory, FileVisitor visitor) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+      for (Path file : files) {
+        Optional<BlobId> id = BlobId.parseFileName(file.getFileName().toString());
+        if (id.isPresent() && !visitor.visitFile(id.get())) {
+          return false;
+        }
+        if (file.toString().endsWith(DurableFiles.TEMPORARY_SUFFIX)) {
+          Files.delete(file);
         }
       }
+      return true;
+    } catch (DirectoryIteratorException e) {
+      throw e.getCause();
     }
-    initialIds =
-        slots.values().stream()
-            .map(slot -> slot.blob)
-            .filter(Blob::mayHaveCopy)
-            .map(Blob::getId)
-            .collect(Collectors.toUnmodifiableSet());
   }
 
-  /** Returns whether {@code id} was complete, or unreadable, on this disk at the start. */
-  boolean isInitial(BlobId id) {
-    return initialIds.contains(id);
+  /** Makes a file a candidate for deletion, and returns whether there is room for another. */
+  private boolean loadFile(BlobId id, int maxSlotCount) {
+    try (Pin pin = acquirePin(id)) {
+      pin.extendLease(TRANSFER_LEASE);
+    }
+    return slots.size() < maxSlotCount;
   }
 
-  private void loadFile(Path file) throws IOException {
-    Optional<BlobId> id = BlobId.parseFileName(file.getFileName().toString());
-    if (id.isPresent()) {
-      try (Pin pin = acquirePin(id.get())) {
-        pin.extendLease(TRANSFER_LEASE);
-      }
-    } else if (file.toString().endsWith(DurableFiles.TEMPORARY_SUFFIX)) {
-      Files.delete(file);
-    }
+  /** Returns whether the files from before the start are still kept. */
+  boolean hasStartLease() {
+    return System.nanoTime() - startNanos < TRANSFER_LEASE.toNanos();
   }
 
   Pin acquirePin(BlobId id) {
@@ -184,8 +226,15 @@ public final class BlobStore {
   }
 
   boolean contains(BlobId id) {
+    // Checked last: a file that a writer has renamed is complete only after the next fsync.
+    return Files.exists(payloadDirectory.resolve(id.toFileName()))
+        && Optional.ofNullable(slots.get(id)).map(slot -> slot.blob.isComplete()).orElse(true);
+  }
+
+  /** Returns whether this process is known to have hashed the file of {@code id}. */
+  boolean isVerified(BlobId id) {
     Slot slot = slots.get(id);
-    return slot != null && slot.blob.isComplete() && Files.exists(slot.blob.getFile());
+    return slot != null && slot.blob.isVerified();
   }
 
   BlobId put(DurableFiles.Writer writer) throws IOException {
@@ -252,22 +301,60 @@ public final class BlobStore {
    */
   List<BlobId> findUnused(
       PayloadArchive archive, Set<BlobId> inUse, Set<BlobId> reserved, long sinceNanos) {
+    releaseArchived(archive);
     List<BlobId> unusedIds = new ArrayList<>();
     for (BlobId id : List.copyOf(deletionCandidates)) {
-      // Removed before the check, so that a concurrent pin adds it again.
-      deletionCandidates.remove(id);
       Slot slot = slots.get(id);
-      if (slot == null || archive.contains(id)) {
-        continue;
-      }
-      deletionCandidates.add(id);
-      synchronized (slot) {
-        if (!inUse.contains(id) && !reserved.contains(id) && slot.isIdleSince(sinceNanos)) {
-          unusedIds.add(id);
+      if (slot != null && !inUse.contains(id) && !reserved.contains(id) && !archive.contains(id)) {
+        synchronized (slot) {
+          if (slot.isIdleSince(sinceNanos)) {
+            unusedIds.add(id);
+          }
         }
       }
     }
     return unusedIds;
+  }
+
+  /** Takes the payloads of {@code archive} from the candidates, and drops the oldest slots. */
+  void releaseArchived(PayloadArchive archive) {
+    synchronized (archivedIds) {
+      for (BlobId id : List.copyOf(deletionCandidates)) {
+        // Removed before the check, so that a concurrent pin adds it again.
+        deletionCandidates.remove(id);
+        if (!slots.containsKey(id)) {
+          continue;
+        }
+        if (archive.contains(id)) {
+          archivedIds.get(id.size() < LARGE_FILE_SIZE ? 0 : 1).addLast(id);
+        } else {
+          deletionCandidates.add(id);
+        }
+      }
+      for (SequencedSet<BlobId> ids : archivedIds) {
+        while (ids.size() > MAX_IDLE_SLOT_COUNT) {
+          dropSlot(ids.removeFirst());
+        }
+      }
+    }
+  }
+
+  /** Keeps a slot that is in use, or that knows more than the directory shows. */
+  private void dropSlot(BlobId id) {
+    Slot slot = slots.get(id);
+    if (slot != null) {
+      synchronized (slot) {
+        Blob blob = slot.blob;
+        if (slot.pinCount == 0
+            && !deletionCandidates.contains(id)
+            && (blob.isComplete() || (blob.getLength() == 0 && !blob.mayHaveCopy()))) {
+          slot.removed = true;
+          slots.remove(id);
+        } else {
+          deletionCandidates.add(id);
+        }
+      }
+    }
   }
 
   boolean hasRecyclablePayloads() {

@@ -1,5 +1,6 @@
 package org.nareva.replication.payloads;
 
+import com.google.common.collect.Iterators;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.nareva.replication.PayloadArchive;
@@ -35,6 +37,9 @@ public final class PayloadBacklog {
   /** Bounds the work of one check. A pass over a larger archive takes several. */
   private static final int MAX_ARCHIVE_CHECKS = 64;
 
+  /** Bounds the archived payloads that are fetched at once, or remembered as missing. */
+  private static final int BATCH_SIZE = 1024;
+
   private final BlobStore store;
   private final PeerNetwork network;
   private final Supplier<Voters> voters;
@@ -47,6 +52,9 @@ public final class PayloadBacklog {
 
   /** The missing payloads that this disk has had, or may have had before its start. */
   private final Set<BlobId> damaged = ConcurrentHashMap.newKeySet();
+
+  /** Whether the archive may have absent payloads that no fetch has tried. */
+  private final AtomicBoolean needsScan = new AtomicBoolean();
 
   private Iterator<BlobId> checkCursor = Collections.emptyIterator();
   private PayloadUsage usage = new PayloadUsage(Long.MIN_VALUE, Set.of(), Set.of());
@@ -71,14 +79,24 @@ public final class PayloadBacklog {
     if (usage.appliedIndex() != state.getAppliedIndex()) {
       Set<BlobId> known = usage.inUse();
       usage = state.getPayloadUsage();
-      List<BlobId> changedIds = archive.drainChanges();
+      PayloadArchive.Changes changes = archive.drainChanges();
+      if (!changes.isComplete()) {
+        needsScan.set(true);
+        store.needsSweep.set(true);
+      }
+      List<BlobId> changedIds = new ArrayList<>(changes.ids());
       store.acquirePins(changedIds.stream().filter(id -> !archive.contains(id)).toList()).close();
       usage.inUse().stream().filter(id -> !known.contains(id)).forEach(changedIds::add);
       for (BlobId id : changedIds) {
         if (isInUse(id)) {
           store.endLease(id);
-          if (!store.contains(id)) {
+          if (store.contains(id)) {
+            continue;
+          }
+          if (hasRoomFor(id)) {
             missing.put(id, System.nanoTime() + (archive.isRequired(id) ? 0 : copyDelay.toNanos()));
+          } else {
+            needsScan.set(true);
           }
         }
       }
@@ -86,10 +104,15 @@ public final class PayloadBacklog {
     return usage;
   }
 
+  private synchronized boolean hasRoomFor(BlobId id) {
+    return usage.inUse().contains(id) || missing.size() < usage.inUse().size() + BATCH_SIZE;
+  }
+
   private synchronized boolean isInUse(BlobId id) {
     return usage.inUse().contains(id) || archive.isRequired(id);
   }
 
+  /** Returns the missing payloads in use, and a bounded number of the archive's. */
   public synchronized List<BlobId> findMissing() {
     var _ = refreshUsage();
     missing.keySet().removeIf(id -> !isInUse(id) || store.contains(id));
@@ -129,7 +152,7 @@ public final class PayloadBacklog {
 
   synchronized void addDamaged(BlobId id) {
     var _ = refreshUsage();
-    if (isInUse(id) && missing.putIfAbsent(id, System.nanoTime()) == null) {
+    if (isInUse(id) && hasRoomFor(id) && missing.putIfAbsent(id, System.nanoTime()) == null) {
       damaged.add(id);
     }
   }
@@ -146,8 +169,33 @@ public final class PayloadBacklog {
     damaged.addAll(ids);
     fetchPayloads(
         Stream.concat(ids.stream(), pushedIds.stream()).toList(), pushedIds, MAX_PARALLEL_FETCHES);
+    fetchArchiveIfChanged(MAX_PARALLEL_FETCHES);
     fetchedIndex = appliedIndex;
     return findMissing().stream().filter(damaged::contains).toList();
+  }
+
+  /** Calls {@link #fetchArchive} if {@link #findMissing} has omitted payloads. */
+  void fetchArchiveIfChanged(int parallelism) throws IOException, InterruptedException {
+    if (needsScan.getAndSet(false)) {
+      try {
+        fetchArchive(parallelism);
+      } catch (IOException | RuntimeException e) {
+        needsScan.set(true);
+        throw e;
+      }
+    }
+  }
+
+  /** Checks the whole archive, and fetches what this disk lacks as {@link #fetchPayloads} does. */
+  void fetchArchive(int parallelism) throws IOException, InterruptedException {
+    Iterator<BlobId> absentIds =
+        Iterators.filter(archive.iterateIds(), id -> !store.contains(id) && archive.isRequired(id));
+    for (var batches = Iterators.partition(absentIds, BATCH_SIZE); batches.hasNext(); ) {
+      List<BlobId> ids = batches.next();
+      fetchPayloads(ids, Set.of(), parallelism);
+      ids.stream().filter(id -> !store.contains(id)).forEach(this::addDamaged);
+      store.releaseArchived(archive);
+    }
   }
 
   /**

@@ -1,9 +1,10 @@
 package org.nareva.replication.payloads;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -88,6 +89,9 @@ public final class PayloadMaintenance {
       Thread.sleep(store.hasRecyclablePayloads() ? RECYCLING_INTERVAL : STEP_INTERVAL);
       if (node.hasAppliedMark()) {
         var _ = tryStep("deletion", this::deleteUnused);
+        var _ = tryStep("sweep", this::sweepDirectory);
+      } else {
+        store.releaseArchived(backlog.archive);
       }
     }
   }
@@ -146,6 +150,7 @@ public final class PayloadMaintenance {
           }
           try {
             backlog.fetchPayloads(ids, pushedIds, PayloadBacklog.MAX_PARALLEL_FETCHES);
+            backlog.fetchArchive(PayloadBacklog.MAX_PARALLEL_FETCHES);
           } catch (InterruptedException e) {
             throw Futures.restoreInterrupt(e);
           }
@@ -169,6 +174,37 @@ public final class PayloadMaintenance {
     }
   }
 
+  /** Deletes the unused files that have no slot. It stops at a batch that must stay for now. */
+  private void sweepDirectory() throws IOException {
+    if (store.hasStartLease()
+        || keepsInitialPayloads.getAsBoolean()
+        || !store.needsSweep.getAndSet(false)) {
+      return;
+    }
+    boolean isComplete = false;
+    try {
+      List<BlobId> batch = new ArrayList<>();
+      isComplete =
+          store.visitPayloads(
+                  id -> {
+                    batch.add(id);
+                    return batch.size() < BlobStore.MAX_IDLE_SLOT_COUNT || sweepBatch(batch);
+                  })
+              && sweepBatch(batch);
+    } finally {
+      store.needsSweep.compareAndSet(false, !isComplete);
+    }
+  }
+
+  private boolean sweepBatch(List<BlobId> batch) throws IOException {
+    PayloadUsage usage = backlog.refreshUsage();
+    batch.removeIf(id -> usage.inUse().contains(id) || backlog.archive.contains(id));
+    store.acquirePins(batch).close();
+    batch.clear();
+    deleteUnused();
+    return findUnused(System.nanoTime()).size() < BlobStore.MAX_IDLE_SLOT_COUNT;
+  }
+
   private List<BlobId> findUnused(long sinceNanos) {
     // Read first, so that the usage includes every recovered command.
     boolean keepsInitial = keepsInitialPayloads.getAsBoolean();
@@ -186,7 +222,9 @@ public final class PayloadMaintenance {
     // A follower's backlog delays no commit, so it leaves the bandwidth to the pushes.
     boolean isLeader = node.isLeader();
     List<BlobId> ids = isLeader ? backlog.findMissing() : backlog.findOverdue();
-    backlog.fetchPayloads(ids, Set.of(), isLeader ? PayloadBacklog.MAX_PARALLEL_FETCHES : 1);
+    int parallelism = isLeader ? PayloadBacklog.MAX_PARALLEL_FETCHES : 1;
+    backlog.fetchPayloads(ids, Set.of(), parallelism);
+    backlog.fetchArchiveIfChanged(parallelism);
     List<BlobId> absentIds =
         backlog.findMissing().stream().filter(Set.copyOf(ids)::contains).toList();
     if (absentIds.isEmpty() || System.nanoTime() - nextFallbackNanos < 0) {
@@ -204,20 +242,22 @@ public final class PayloadMaintenance {
 
   /** Rehashes every payload in use once, at a limited rate, and sleeps until the next pass. */
   private void scrubPayloads() throws IOException, InterruptedException {
-    List<BlobId> ids = new ArrayList<>(backlog.refreshUsage().inUse());
-    backlog.archive.iterateIds().forEachRemaining(ids::add);
-    Collections.shuffle(ids); // Restarts must not leave the same files unchecked.
+    // The archive's order is random, so restarts do not leave the same files unchecked.
+    Iterable<BlobId> ids =
+        Iterables.concat(backlog.refreshUsage().inUse(), backlog.archive::iterateIds);
     long bytesPerSecond = computeScrubRate(ids);
     for (BlobId id : ids) {
-      verifyPayload(id, /* rehash= */ true);
-      Thread.sleep(computeScrubDelay(id, bytesPerSecond));
+      if (backlog.refreshUsage().inUse().contains(id) || backlog.archive.contains(id)) {
+        verifyPayload(id, /* rehash= */ true);
+        Thread.sleep(computeScrubDelay(id, bytesPerSecond));
+      }
     }
     Thread.sleep(SCRUB_PASS_INTERVAL);
   }
 
   /** Returns the bytes per second of a pass over {@code ids}. */
-  static long computeScrubRate(List<BlobId> ids) {
-    long totalSize = ids.stream().mapToLong(PayloadMaintenance::getScrubSize).sum();
+  static long computeScrubRate(Iterable<BlobId> ids) {
+    long totalSize = Streams.stream(ids).mapToLong(PayloadMaintenance::getScrubSize).sum();
     return Math.clamp(
         totalSize / SCRUB_PASS_DURATION.toSeconds(),
         MIN_SCRUB_BYTES_PER_SECOND,
@@ -233,11 +273,12 @@ public final class PayloadMaintenance {
   }
 
   private void verifyPayload(BlobId id, boolean rehash) throws IOException {
-    try (BlobStore.Pin pin = store.acquirePin(id)) {
-      Blob blob = pin.getBlob();
-      // Files from before this start are left to the scrub, which limits its rate.
-      if ((rehash || blob.isVerified() || !store.contains(id)) && !blob.verify(rehash)) {
-        backlog.addDamaged(id);
+    // Files from before this start are left to the scrub, which limits its rate.
+    if (rehash || store.isVerified(id) || !store.contains(id)) {
+      try (BlobStore.Pin pin = store.acquirePin(id)) {
+        if (!pin.getBlob().verify(rehash)) {
+          backlog.addDamaged(id);
+        }
       }
     }
   }

@@ -41,7 +41,8 @@ class BlobStoreTest {
 
   private static void deleteUnused(BlobStore store, Set<BlobId> reserved, long sinceNanos)
       throws IOException {
-    for (BlobId id : store.findUnused(new PayloadArchive(), Set.of(), reserved, sinceNanos)) {
+    for (BlobId id :
+        store.findUnused(PayloadArchive.of(Set.of()), Set.of(), reserved, sinceNanos)) {
       store.deleteIfIdle(id, sinceNanos);
     }
   }
