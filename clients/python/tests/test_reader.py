@@ -81,7 +81,8 @@ def test_result_comes_from_the_signed_file(replica: FakeReplica, state_file: Pat
         nareva.ModelReader(replica.url, state_file.with_name("a.db"), task="query").load_result()
 
     metadata = {"nareva.result": '{"rows": [7]}'}
-    replica.publish_versions(2, task_by_number=task_by_number, metadata=metadata)
+    replica.publish_versions(3, task_by_number=task_by_number | {3: "query"}, metadata=metadata)
+    del replica.files["tasks/query/models/2/weights"]
     reader = nareva.ModelReader(replica.url, state_file, task="query")
     assert reader.load_result() == {"rows": [7]}
     path = "tasks/query/models/1/weights"

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """P1, P5: a key holder whose key directory is read-only must not start a second history after a loss of disks.
 
-The key holders' node directories are mounted read-only, as a Kubernetes Secret is. After version 3, the
+The key holders' node directories are mounted read-only, as a Kubernetes Secret is, so the operator starts the
+federation with `reseed`. After version 3, the
 national replica and the key holders lose their disks. --control leaves the directories writable.
 --case all also empties the only region. --case region-down keeps its disk, but starts it 25 s later.
 --case most has three regions: one region and two key holders keep their disks, and start 25 s later.
@@ -13,7 +14,7 @@ import time
 
 from loss_federation import Federation, build_toml
 
-from harness.scenario import CLEANUP, log_message, run_scenario
+from harness.scenario import CLEANUP, log_message, require_within, run_scenario
 
 REPLICA_ID = "north-replica-0"
 
@@ -38,6 +39,10 @@ def run_test(arguments, work_directory):
         for holder_id in federation.holder_ids:
             mount_read_only(federation, holder_id)
     federation.start_all_nodes()
+    if not arguments.control:
+        require_within(lambda: "nareva reseed" in federation.describe_status(), 90, "status names the start command")
+        result = federation.run_command("reseed", federation.directory, "--root-key", federation.directory / "root.key")
+        log_message("the first start by command:", result.stdout, result.stderr)
     last_number = federation.require_version(3)["version"]
     served = {number: federation.hash_version(number)["record"] for number in range(last_number + 1)}
     marker_count = len(list(federation.directory.glob("nodes/*/first-start")))

@@ -155,6 +155,9 @@ class ModelReader:
     def load_result(self) -> dict[str, Any]:
         """Return the result of this reader's task, which is a query or an evaluation."""
         version = self.get_latest_version()
+        if version.number > 1:
+            # Version 1 has the result. A national recovery can add a copy of version 0.
+            version = self.get_version(1)
         with tempfile.TemporaryDirectory(prefix="nareva-") as directory:
             path = Path(directory, "result.safetensors")
             with path.open("wb") as file:

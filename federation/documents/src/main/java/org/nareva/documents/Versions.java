@@ -25,6 +25,9 @@ public final class Versions {
   /** In place of a version number: the newest version whose record has an approved_version. */
   public static final long LATEST_APPROVAL = -1;
 
+  /** The version of a one-round task that has its result. A restored one may follow it. */
+  public static final long RESULT_VERSION = 1;
+
   private Versions() {}
 
   /** Parses an untrusted record, and checks the range of its number. */

@@ -257,6 +257,11 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
   }
 
   @Override
+  public boolean hasWholeArchive() {
+    return backlog.hasWholeArchive();
+  }
+
+  @Override
   public boolean isReady() {
     return node.isReady() && !stopping.get();
   }

@@ -56,6 +56,11 @@ public interface ReplicaGroup extends AutoCloseable {
   boolean hasAllPayloads();
 
   /**
+   * Returns whether it also has each required payload of the archive that only its peers stored.
+   */
+  boolean hasWholeArchive();
+
+  /**
    * Returns why this replica does not join its group, with the operator's remedy: its disk, or a
    * peer's, is from another history. It then stays unready, and its peers can still read its files.
    */

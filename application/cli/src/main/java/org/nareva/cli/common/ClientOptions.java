@@ -116,7 +116,7 @@ class ClientOptions {
         throw new IllegalStateException(
             effect
                 + ", but too few key holders store the "
-                + (request.hasChangeTask() ? "change" : "pause")
+                + (request.getSetPaused() ? "pause" : "change")
                 + ", so a restore of the national group would undo it; repeat this command once 5 of them run");
       }
     }

@@ -30,13 +30,18 @@ abstract class ControlCommand implements Callable<Integer> {
 
   abstract String getConfirmation();
 
+  /** Returns what holds once the national group has committed the request. */
+  String getEffect() {
+    return "the national group has accepted the request";
+  }
+
   /** Throws unless the accepted request has had the effect that the confirmation states. */
   void awaitEffect(NodeConfig operator) throws InterruptedException {}
 
   @Override
   public Integer call() throws InterruptedException {
     NodeConfig config = options.loadOperatorConfig();
-    options.sendControl(config, createRequest(config.getRoster()));
+    options.sendWitnessedControl(config, createRequest(config.getRoster()), getEffect());
     awaitEffect(config);
     spec.commandLine().getOut().println(getConfirmation());
     return ExitCode.OK;
@@ -61,9 +66,8 @@ abstract class ControlCommand implements Callable<Integer> {
     }
 
     @Override
-    void awaitEffect(NodeConfig operator) throws InterruptedException {
-      options.sendWitnessedControl(
-          operator, createRequest(operator.getRoster()), "no further round opens");
+    String getEffect() {
+      return "no further round opens";
     }
 
     @Override

@@ -15,7 +15,10 @@ import org.nareva.cli.common.TaskOptions;
 import org.nareva.cli.model.ModelDownload;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Task;
+import org.nareva.documents.Versions;
 import org.nareva.model.analysis.AnalysisResult;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Reason;
 import org.nareva.storage.DurableFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -82,12 +85,21 @@ public final class ResultCommand implements Callable<Integer> {
     Path directory = Files.createTempDirectory("nareva-result");
     try {
       Path file = directory.resolve("result.safetensors");
-      var _ = ModelDownload.saveWeights(task, OptionalLong.empty(), file, timeout);
+      var _ =
+          ModelDownload.saveWeights(task, OptionalLong.of(Versions.RESULT_VERSION), file, timeout);
       return AnalysisResult.findInFile(file)
           .orElseThrow(
               () ->
                   new IllegalStateException(
                       "task " + name + " has no result; see 'nareva task list'"));
+    } catch (RefusedException e) {
+      if (e.getReason() != Reason.NOT_FOUND) {
+        throw e;
+      }
+      throw new IllegalStateException(
+          "task %s has no result: %s; see 'nareva task list' and 'nareva status'"
+              .formatted(name, e.getRefusal().getDetail()),
+          e);
     } finally {
       DurableFiles.deleteRecursively(directory);
     }

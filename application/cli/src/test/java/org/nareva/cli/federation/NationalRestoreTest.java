@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -350,6 +351,14 @@ class NationalRestoreTest {
     federation.isMethodBlocked = "StoreCertificate"::equals;
     CommandResult pause = CommandResult.runCommand("pause", operator, "--timeout=5");
     assertThat(pause.status()).isEqualTo(1);
+    for (List<?> command :
+        List.of(List.of("resume", operator), List.of("readmit", operator, "region-0-site-0"))) {
+      assertThat(
+              CommandResult.runCommand(
+                      Stream.concat(command.stream(), Stream.of("--timeout=2")).toArray())
+                  .status())
+          .isEqualTo(1);
+    }
     federation.isMethodBlocked = _ -> false;
     runSuccessfully("pause", operator, "--timeout=120");
     restoreNationalGroup();

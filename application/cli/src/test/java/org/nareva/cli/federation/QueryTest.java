@@ -136,8 +136,7 @@ class QueryTest {
         .isLessThanOrEqualTo(2 * maxMargin);
   }
 
-  private static CommandResult runQuery(
-      TaskFederation federation, String text, String... arguments) {
+  static CommandResult runQuery(TaskFederation federation, String text, String... arguments) {
     try {
       Path file = Files.writeString(federation.path.resolveSibling("query.toml"), text);
       return runCommand(

@@ -5,15 +5,20 @@ import static org.nareva.cli.CommandResult.runCommand;
 import static org.nareva.cli.federation.Consortium.runSuccessfully;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
+import com.google.common.collect.Lists;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.client.Blobs;
 import org.nareva.config.Member;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.storage.DurableFiles;
 
 /** Two regions store each served version, whichever regions fail or leave. No site runs. */
 class RegionalCopiesTest {
@@ -62,8 +67,43 @@ class RegionalCopiesTest {
     awaitTwoCopies("region-0", "region-2");
   }
 
+  @Test
+  void nationalReplicaIsReadyOnlyWithTheRecoveredFiles() throws Exception {
+    federation = new InProcessFederation(directory, List.of(8), 3, 1);
+    startServers();
+    publishModels(20);
+    List<String> ids = List.of(NATIONAL_ID, "national-1", "national-2");
+    for (String id : ids) {
+      federation.stopNode(id);
+    }
+    federation.deleteData(ids);
+    for (String id : ids) {
+      federation.startNode(id);
+    }
+
+    Set<String> unreadyIds = new HashSet<>(ids);
+    waitUntil(
+        () -> {
+          for (String id : List.copyOf(unreadyIds)) {
+            if (federation.getAggregator(id).getStatus().getReady()) {
+              assertThat(
+                      DurableFiles.listNames(
+                          federation.getStartedConfig(id).getDataDirectory().resolve("payloads")))
+                  .containsAll(
+                      Lists.transform(publishedFiles, file -> Blobs.toId(file).toFileName()));
+              unreadyIds.remove(id);
+            }
+          }
+          return unreadyIds.isEmpty();
+        });
+  }
+
   private void startFederation() throws Exception {
     federation = new InProcessFederation(directory, List.of(8, 8, 8), 1, 1);
+    startServers();
+  }
+
+  private void startServers() throws Exception {
     federation.startNodes(
         federation.roster.getSites().stream().map(Member::id).toArray(String[]::new));
     assertThat(federation.getLatestVersion().getNumber()).isZero();

@@ -26,6 +26,7 @@ import org.nareva.protocol.v1.ChainPage;
 import org.nareva.protocol.v1.ChainPageRequest;
 import org.nareva.protocol.v1.ChainUpdate;
 import org.nareva.protocol.v1.ChainUpdateReply;
+import org.nareva.protocol.v1.Controls;
 import org.nareva.protocol.v1.CopiesGrpc;
 import org.nareva.protocol.v1.CopyRange;
 import org.nareva.protocol.v1.CopyVersionReply;
@@ -93,6 +94,17 @@ public final class CopyService extends CopiesGrpc.CopiesImplBase {
   }
 
   @Override
+  public void storeControls(Controls controls, StreamObserver<CopyVersionReply> response) {
+    requireNationalAtLeader();
+    sendReply(
+        response,
+        () -> {
+          replica.commit(Commands.createCopy(CopyCommand.newBuilder().setStoreControls(controls)));
+          return CopyVersionReply.getDefaultInstance();
+        });
+  }
+
+  @Override
   public void readChain(ChainPageRequest request, StreamObserver<ChainPage> response) {
     requireNationalAtLeader();
     sendReply(
@@ -104,6 +116,7 @@ public final class CopyService extends CopiesGrpc.CopiesImplBase {
               ChainPage.newBuilder()
                   .setProgress(CopyTransitions.createProgress(state))
                   .setGeneration(copies.getGeneration())
+                  .setControls(copies.getControls())
                   .addAllRecords(
                       RecordChains.getPage(Chains.listRecords(copies), request.getFirstNumber()));
           return (Chains.listRecords(copies).size() > 0

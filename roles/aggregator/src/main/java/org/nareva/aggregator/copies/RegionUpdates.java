@@ -21,6 +21,7 @@ import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.signing.SignatureCollector;
 import org.nareva.aggregator.state.Chains;
+import org.nareva.aggregator.state.CheckpointPolicy;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.FileRetention;
 import org.nareva.aggregator.state.RecordChains;
@@ -29,13 +30,14 @@ import org.nareva.aggregator.state.ServedVersions;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.RecoveryCommand;
+import org.nareva.aggregator.v1.ServedPrefix;
 import org.nareva.client.Blobs;
 import org.nareva.documents.Versions;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
-import org.nareva.protocol.v1.ChainHead;
 import org.nareva.protocol.v1.ChainUpdate;
 import org.nareva.protocol.v1.ChainUpdateReply;
+import org.nareva.protocol.v1.Controls;
 import org.nareva.protocol.v1.CopiesGrpc;
 import org.nareva.protocol.v1.CopyProgress;
 import org.nareva.protocol.v1.CopyVersionRequest;
@@ -208,20 +210,19 @@ public final class RegionUpdates {
     }
   }
 
-  /** Keeps one region's records current, until the thread is interrupted. */
+  /** Keeps one region's records and controls current, until the thread is interrupted. */
   public void updateRegion(String regionId) throws IOException, InterruptedException {
     Duration interval = MIN_REFRESH_INTERVAL;
     while (true) {
       GroupState state = replica.getState();
-      ChainHead sent = state.getRecovery().getServed().getHead();
+      ServedPrefix sent = state.getRecovery().getServed();
       sendChain(
           regionId,
           Chains.listVersions(state)
               .subList(0, (int) ServedVersions.getCount(Tier.NATIONAL, state)));
       interval =
           replica.applied.viewChanged.waitUntil(
-                  () -> !replica.getState().getRecovery().getServed().getHead().equals(sent),
-                  interval)
+                  () -> !replica.getState().getRecovery().getServed().equals(sent), interval)
               ? MIN_REFRESH_INTERVAL
               : Comparators.min(interval.multipliedBy(2), MAX_REFRESH_INTERVAL);
     }
@@ -246,6 +247,7 @@ public final class RegionUpdates {
       servedCounts.put(regionId, servedCount);
       if (reply.getStored()) {
         number += page.size();
+        sendControls(regionId, reply.getProgress());
       } else if (servedCount >= 0 && servedCount < number) {
         number = servedCount;
       } else {
@@ -256,6 +258,21 @@ public final class RegionUpdates {
       }
     }
     conflictingIds.remove(regionId);
+  }
+
+  private void sendControls(String regionId, CopyProgress progress) throws InterruptedException {
+    Controls controls = CheckpointPolicy.getControls(replica.getState());
+    Controls stored =
+        Controls.newBuilder()
+            .setEpoch(progress.getControlEpoch())
+            .setRevision(progress.getControlRevision())
+            .build();
+    if (CheckpointPolicy.CONTROL_ORDER.compare(stored, controls) < 0) {
+      var _ =
+          regions
+              .getClient(regionId)
+              .callLeader(CopiesGrpc.getStoreControlsMethod(), controls, CALL_TIMEOUT);
+    }
   }
 
   private void skipForgottenRounds(String regionId, CopyProgress progress)

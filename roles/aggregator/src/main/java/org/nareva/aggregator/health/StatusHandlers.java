@@ -127,7 +127,10 @@ public final class StatusHandlers {
           Tasks.createStatuses(state, replica.getRoster(), /* includesDetails= */ false));
       status.setUnservedPaidRounds(state.getUnservedPaidRounds());
       status.putAllStandbyIds(Assignments.getStandbyIds(round));
-      status.setReady(status.getReady() && replica.recovery.hasConfirmedTerm());
+      status.setReady(
+          status.getReady()
+              && replica.recovery.hasConfirmedTerm()
+              && replica.recovery.hasRecoveredFiles());
       if (status.getLeader()) {
         role.addLeaderStatus(status);
       }

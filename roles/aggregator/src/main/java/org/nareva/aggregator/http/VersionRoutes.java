@@ -222,7 +222,8 @@ final class VersionRoutes implements AutoCloseable {
   private Reply getResult(String taskName) throws IOException, InterruptedException {
     String taskId = taskName.equals(Task.FIRST_NAME) ? Task.FIRST_ID : taskName;
     Version version =
-        Versions.parse(getVersion(Optional.of(taskId), OptionalLong.empty()).getRecord());
+        Versions.parse(
+            getVersion(Optional.of(taskId), OptionalLong.of(Versions.RESULT_VERSION)).getRecord());
     return responses.getReply(
         Hashes.toHex(version.getWeights().getHash()) + "-result",
         Reply.JSON,

@@ -90,7 +90,7 @@ public final class NationalRecovery {
     awaitRosterCommit();
     adoptCertifiedRecords(certified);
     if (epoch.followsSeeding()) {
-      seeding.adoptRegionalRecords(certified);
+      certified = seeding.adoptRegionalRecords(certified);
     }
     invalidVersions.discardRejected();
     // A replica that has been running has repaired its files, or asks its peers when it needs one.

@@ -36,6 +36,9 @@ public final class RecoveryStatus {
   private volatile boolean hasConfirmedTerm;
   private volatile String detail = DEFAULT_DETAIL;
 
+  /** The {@code adopted_count} of the last recovery whose files this replica has fetched. */
+  private volatile long completeCount;
+
   /** Why a waiver could lose a served version now, or empty if no waiver can help. */
   private volatile String waiverRisk = "";
 
@@ -64,6 +67,19 @@ public final class RecoveryStatus {
   /** Returns whether any term has been confirmed since this process started. */
   public boolean hasConfirmedTerm() {
     return isConfirmed() || hasConfirmedTerm;
+  }
+
+  /**
+   * Returns whether this replica has had every file since the last recovery that added versions.
+   */
+  public boolean hasRecoveredFiles() {
+    RecoveryState recovery = applied.getCurrent().state().getRecovery();
+    if (recovery.getInProgress()) {
+      completeCount = -1;
+    } else if (completeCount != recovery.getAdoptedCount() && group.hasWholeArchive()) {
+      completeCount = recovery.getAdoptedCount();
+    }
+    return completeCount == recovery.getAdoptedCount();
   }
 
   /** Returns whether this replica leads, and must recover before it decides anything. */

@@ -13,12 +13,14 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.checkpoint.CheckpointClient;
 import org.nareva.aggregator.copies.RegionClients;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
 import org.nareva.aggregator.state.Chains;
+import org.nareva.aggregator.state.CheckpointPolicy;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.Rosters;
@@ -128,8 +130,10 @@ final class Seeding {
   /**
    * After a seeding, adopts the longest chain of the highest generation that extends the served
    * records.
+   *
+   * @return {@code certified}, with the latest controls of any region that has those records
    */
-  void adoptRegionalRecords(Checkpoint certified) throws InterruptedException {
+  Checkpoint adoptRegionalRecords(Checkpoint certified) throws InterruptedException {
     GroupState state = replica.getState();
     List<ByteString> served =
         Chains.listVersions(state).subList(0, (int) ServedVersions.getCount(Tier.NATIONAL, state));
@@ -165,6 +169,18 @@ final class Seeding {
               RecoveryCommand.newBuilder()
                   .setRestoreRecords(RestoreRecords.newBuilder().setHead(head))));
     }
+    List<ByteString> chain = Chains.listVersions(replica.getState());
+    return certified.toBuilder()
+        .setControls(
+            pages.stream()
+                .filter(
+                    page ->
+                        page.hasHead()
+                            && RecordChains.containsRecord(chain, page.getHead().getRecord()))
+                .map(ChainPage::getControls)
+                .reduce(
+                    certified.getControls(), BinaryOperator.maxBy(CheckpointPolicy.CONTROL_ORDER)))
+        .build();
   }
 
   /** Returns the chains beyond the served records, once each region has answered or is waived. */

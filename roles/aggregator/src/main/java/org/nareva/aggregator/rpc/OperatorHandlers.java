@@ -54,11 +54,9 @@ public final class OperatorHandlers {
     } else {
       authorizer.requireConfirmedTerm();
       replica.commit(Commands.forRound(0).setControl(request).build());
+      return ControlReply.newBuilder().setIsUnwitnessed(!awaitStoredControls()).build();
     }
-    return ControlReply.newBuilder()
-        .setIsUnwitnessed(
-            (request.getSetPaused() || request.hasChangeTask()) && !awaitStoredControls())
-        .build();
+    return ControlReply.getDefaultInstance();
   }
 
   private boolean awaitStoredControls() throws InterruptedException {

@@ -1,6 +1,7 @@
 package org.nareva.aggregator.state;
 
 import com.google.protobuf.ByteString;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.nareva.aggregator.v1.GroupState;
@@ -14,6 +15,9 @@ import org.nareva.protocol.v1.ReplicaSignature;
 
 /** Decides what the national leader has the key holders certify next. */
 public final class CheckpointPolicy {
+  public static final Comparator<Controls> CONTROL_ORDER =
+      Comparator.comparingLong(Controls::getEpoch).thenComparingLong(Controls::getRevision);
+
   /**
    * A version that may be proposed: a national majority has endorsed it under {@code
    * rosterVersion}, and a region has its files.
@@ -74,6 +78,11 @@ public final class CheckpointPolicy {
             .setRecordHash(Hashes.compute(Chains.getVersion(state, (int) count - 1)))
             .setRosterFileHash(roster.getFileHash())
             .setControls(getControls(state))
+            // A saved round must not cause a checkpoint ahead of its version's.
+            .setFirstTaskRoundCount(
+                count == Chains.countVersions(state)
+                    ? Tasks.countEndedFirstTaskRounds(state)
+                    : base.getFirstTaskRoundCount())
             .build());
   }
 
@@ -94,7 +103,7 @@ public final class CheckpointPolicy {
         && served.getControlRevision() >= earlier.getRecovery().getControlRevision();
   }
 
-  static Controls getControls(GroupState state) {
+  public static Controls getControls(GroupState state) {
     Controls.Builder controls = Controls.newBuilder();
     if (state.hasTaskControls()) {
       controls.setTasks(state.getTaskControls());

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.state;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,12 @@ public final class CopyTransitions {
           next.addRecentFileChanges(createChange(file, true));
         }
       }
+      case STORE_CONTROLS ->
+          next.setControls(
+              Comparators.max(
+                  copies.getControls(),
+                  command.getStoreControls(),
+                  CheckpointPolicy.CONTROL_ORDER));
       case KIND_NOT_SET -> throw new IllegalStateException("copy command has an unknown kind");
     }
     return state.toBuilder().setCopies(next).build();
@@ -84,6 +91,8 @@ public final class CopyTransitions {
     return CopyProgress.newBuilder()
         .setServedCount(state.getCopies().getServedCount())
         .setHasCertifiedRecord(state.getCopies().getHasCertifiedRecord())
+        .setControlEpoch(state.getCopies().getControls().getEpoch())
+        .setControlRevision(state.getCopies().getControls().getRevision())
         .setRound(round.getNumber())
         .setSpecHash(round.getSpec().isEmpty() ? ByteString.EMPTY : Hashes.compute(round.getSpec()))
         .setDeliveredSummary(round.getPhase() == Phase.PHASE_ENDED && !round.hasRefusal())

@@ -3,6 +3,7 @@ package org.nareva.aggregator.state;
 import java.util.function.Predicate;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.documents.TaskIndex;
+import org.nareva.documents.Versions;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.FileLoss;
 
@@ -34,8 +35,10 @@ public final class FileLosses {
             approval ->
                 Rounds.parseVersion(Chains.getVersion(state, (int) approval.getApprovedVersion())))
         .filter(approved -> !isPublished.test(approved.getWeights()))
-        .findFirst()
-        .ifPresent(approved -> loss.setApprovedVersion(approved.getNumber()));
+        .forEach(
+            approved ->
+                loss.putApprovedVersions(
+                    approved.getTask().getId(), Versions.getTaskVersion(approved)));
     return loss.build();
   }
 }

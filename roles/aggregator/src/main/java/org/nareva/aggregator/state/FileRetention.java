@@ -78,6 +78,11 @@ public final class FileRetention {
         : StoredFiles.listUnderivedFiles(records.get(number));
   }
 
+  /** Returns the files that every region keeps while {@code version} is approved. */
+  public static List<BlobRef> listModelFiles(Version version) {
+    return Derivations.getOutputFiles(version.toBuilder().clearAggregate().build());
+  }
+
   /**
    * Reads only the records that were recent at the previous selection, and later ones.
    *
@@ -91,10 +96,7 @@ public final class FileRetention {
         index.listTasks().stream()
             .flatMap(task -> index.findApproval(task.id()).stream())
             .map(approval -> Rounds.parseVersion(records.get((int) approval.getApprovedVersion())))
-            .flatMap(
-                version ->
-                    Derivations.getOutputFiles(version.toBuilder().clearAggregate().build())
-                        .stream())
+            .flatMap(version -> listModelFiles(version).stream())
             .toList();
     List<List<BlobRef>> requiredFiles = new ArrayList<>(List.of(approvedFiles));
     List<BlobRef> newestModelFiles = List.of();

@@ -103,7 +103,8 @@ public final class GroupTransitions {
       case CONTROL -> OperatorTransitions.applyControl(state, command.getControl());
       case PUBLISH_MODEL -> OperatorTransitions.publishModel(state, command.getPublishModel());
       case ADD_ROSTER -> Rosters.addRoster(state, command.getAddRoster());
-      case RECOVERY -> RecoveryTransitions.apply(state, command.getRecovery());
+      case RECOVERY ->
+          RecoveryTransitions.apply(state, command.getRecovery(), Commands.isFormat5(command));
       case COPY -> CopyTransitions.apply(state, command.getCopy());
       case MOVE_TO -> AssignmentTransitions.moveRegion(state, command);
       case REASSIGN -> AssignmentTransitions.reassignRound(state, command);

@@ -49,10 +49,22 @@ public final class RecoveryPolicy {
     long ownRound = OpeningPolicy.getPreviousRound(state);
     long usedRound = ownRound;
     boolean isBehind = hasLostEntries || certified.getEpoch() > state.getRecovery().getEpoch();
+    // The chain may be ahead of the log's counter, so the counter is not corrected by it.
+    long firstTaskRoundCount =
+        Math.max(ownRound - state.getOtherTaskRoundCount(), certified.getFirstTaskRoundCount());
     if (state.getRecovery().getInProgress()) {
       List<Version> chain = Lists.transform(Chains.listVersions(state), Rounds::parseVersion);
       addRestoredVersions(finish, state, chain);
       usedRound = chain.stream().mapToLong(Version::getRound).reduce(ownRound, Math::max);
+      // A reseeded certificate, or one of format 5, has no count.
+      firstTaskRoundCount =
+          Math.max(
+              firstTaskRoundCount,
+              chain.stream()
+                  .filter(
+                      version ->
+                          version.getRound() > 0 && version.getTask().getId().equals(Task.FIRST_ID))
+                  .count());
       isBehind = true;
     }
     // Keys are fetched before their round opens, so those of the next round are no evidence.
@@ -61,6 +73,9 @@ public final class RecoveryPolicy {
       finish.setUsedRound(Math.max(usedRound, plausibleKeyRound));
     } else if (isBehind && Rounds.isInProgress(state.getRound())) {
       finish.setUsedRound(Math.max(ownRound, plausibleKeyRound));
+    }
+    if (finish.getUsedRound() > 0 && Tasks.getIndex(state).hasSeveralTasks()) {
+      finish.setFirstTaskRoundCount(firstTaskRoundCount);
     }
     return finish;
   }

@@ -2,7 +2,6 @@ package org.nareva.aggregator.state;
 
 import com.google.protobuf.ByteString;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.nareva.aggregator.v1.FinishRecovery;
@@ -11,6 +10,8 @@ import org.nareva.aggregator.v1.RecoveryCommand;
 import org.nareva.aggregator.v1.RecoveryState;
 import org.nareva.aggregator.v1.RestoreRecords;
 import org.nareva.aggregator.v1.ServedPrefix;
+import org.nareva.config.Task;
+import org.nareva.documents.TaskIndex;
 import org.nareva.documents.Versions;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.ChainHead;
@@ -22,12 +23,9 @@ import org.nareva.protocol.v1.Version;
 
 /** The national transitions that mark versions as served, and that recover forgotten ones. */
 public final class RecoveryTransitions {
-  private static final Comparator<Controls> CONTROL_ORDER =
-      Comparator.comparingLong(Controls::getEpoch).thenComparingLong(Controls::getRevision);
-
   private RecoveryTransitions() {}
 
-  static GroupState apply(GroupState state, RecoveryCommand command) {
+  static GroupState apply(GroupState state, RecoveryCommand command, boolean isFormat5) {
     return switch (command.getKindCase()) {
       case SET_SERVED -> setServed(state, command.getSetServed());
       case RESTORE_RECORDS -> restoreRecords(state, command.getRestoreRecords());
@@ -35,7 +33,14 @@ public final class RecoveryTransitions {
       case SET_COPIED_COUNT -> setCopiedCount(state, command.getSetCopiedCount());
       case RESTORE_FILES -> restoreFiles(state, command.getRestoreFiles());
       case LOSE_FILES -> StoredFiles.loseFiles(state, command.getLoseFiles());
-      case SKIP_THROUGH_ROUND -> skipForgottenRounds(state, command.getSkipThroughRound());
+      case SKIP_THROUGH_ROUND -> {
+        GroupState skipped = skipForgottenRounds(state, command.getSkipThroughRound());
+        TaskIndex index = Tasks.getIndex(state);
+        yield isFormat5 || !index.hasSeveralTasks()
+            ? skipped
+            : Tasks.setFirstTaskRoundCount(
+                skipped, Tasks.countRounds(state, index.getTask(Task.FIRST_ID)));
+      }
       case FINISH -> finishRecovery(state, command.getFinish());
       case KIND_NOT_SET -> throw new IllegalStateException("recovery command has an unknown kind");
     };
@@ -181,7 +186,11 @@ public final class RecoveryTransitions {
         finish.getUsedRound() > 0
             ? skipForgottenRounds(state, finish.getUsedRound())
             : finish.getIsInterrupted() ? SpendTransitions.recordInterruption(state) : state;
-    GroupState.Builder next = adoptControls(skipped, finish.getControls()).toBuilder();
+    GroupState counted =
+        finish.hasFirstTaskRoundCount()
+            ? Tasks.setFirstTaskRoundCount(skipped, finish.getFirstTaskRoundCount())
+            : skipped;
+    GroupState.Builder next = adoptControls(counted, finish.getControls()).toBuilder();
     for (ByteString record : finish.getRestoredVersionsList()) {
       // No operator signs this record, so it must not discard a model that the group has.
       Version version = Versions.parse(record);
@@ -210,7 +219,8 @@ public final class RecoveryTransitions {
   }
 
   private static GroupState adoptControls(GroupState state, Controls controls) {
-    if (CONTROL_ORDER.compare(controls, CheckpointPolicy.getControls(state)) <= 0) {
+    if (CheckpointPolicy.CONTROL_ORDER.compare(controls, CheckpointPolicy.getControls(state))
+        <= 0) {
       return state;
     }
     GroupState.Builder next =

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Open;
+import org.nareva.aggregator.v1.Round;
 import org.nareva.config.Roster;
 import org.nareva.config.Task;
 import org.nareva.documents.TaskIndex;
@@ -120,13 +121,30 @@ public final class Tasks {
   }
 
   /** The first task's max_rounds counts its refused rounds too. Another's limit counts versions. */
-  private static long countRounds(GroupState state, TaskIndex.Entry task) {
+  static long countRounds(GroupState state, TaskIndex.Entry task) {
     return task.id().equals(Task.FIRST_ID)
         ? OpeningPolicy.getPreviousRound(state) - countOtherRounds(state)
         : task.trainedCount();
   }
 
-  /** A restore can lose the counter, but not the versions. */
+  /** Returns 0 while every round is the first task's, since their number then has the count. */
+  static long countEndedFirstTaskRounds(GroupState state) {
+    TaskIndex index = getIndex(state);
+    Round round = state.getRound();
+    boolean isInProgress = Rounds.isInProgress(round) && !round.getTask().hasDefinition();
+    return index.hasSeveralTasks()
+        ? countRounds(state, index.getTask(Task.FIRST_ID)) - (isInProgress ? 1 : 0)
+        : 0;
+  }
+
+  /** Attributes all rounds but {@code count} to other tasks than the first. */
+  static GroupState setFirstTaskRoundCount(GroupState state, long count) {
+    return state.toBuilder()
+        .setOtherTaskRoundCount(Math.max(0, OpeningPolicy.getPreviousRound(state) - count))
+        .build();
+  }
+
+  /** A restore by a release before 0.6.0 can have lost the counter, but not the versions. */
   static long countOtherRounds(GroupState state) {
     return Math.max(
         state.getOtherTaskRoundCount(),

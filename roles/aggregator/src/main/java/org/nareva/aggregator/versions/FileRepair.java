@@ -14,10 +14,14 @@ import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.state.Chains;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Derivations;
+import org.nareva.aggregator.state.FileRetention;
 import org.nareva.aggregator.state.RecoveryTransitions;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.ServedVersions;
 import org.nareva.aggregator.state.StoredFiles;
+import org.nareva.aggregator.state.Tasks;
+import org.nareva.aggregator.v1.CopyCommand;
+import org.nareva.aggregator.v1.FileList;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.RecoveryCommand;
 import org.nareva.aggregator.v1.Round;
@@ -26,6 +30,7 @@ import org.nareva.client.Blobs;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Version;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.ExponentialBackoff;
 
@@ -153,12 +158,44 @@ public final class FileRepair implements AutoCloseable {
           .forEach(pending -> files.addAll(listPayloads(pending.getSummariesList())));
     }
     List<BlobRef> absentFiles = obtainFiles(files);
+    if (!absentFiles.isEmpty()) {
+      obtainApprovedModel(number);
+    }
     if (absentFiles.isEmpty() && !RecoveryTransitions.hasFiles(state, number)) {
       replica.commit(
           Commands.createRecovery(RecoveryCommand.newBuilder().setRestoreFiles(number)),
           files.stream().map(Blobs::toId).toList());
     }
     return absentFiles;
+  }
+
+  /**
+   * Every region keeps an approved model, which is served even if its version's inputs are lost.
+   */
+  private void obtainApprovedModel(int number) throws IOException, InterruptedException {
+    GroupState state = replica.getState();
+    Version version = Rounds.parseVersion(Chains.getVersion(state, number));
+    if (Tasks.getIndex(state)
+        .findApproval(version.getTask().getId())
+        .filter(approval -> approval.getApprovedVersion() == number)
+        .isEmpty()) {
+      return;
+    }
+    for (BlobRef file : FileRetention.listModelFiles(version)) {
+      boolean isListed = replica.applied.files.isCopied(file);
+      if (obtainFiles(List.of(file)).isEmpty()) {
+        if (!isListed) {
+          replica.commit(
+              Commands.createCopy(CopyCommand.newBuilder().setAddFile(file)),
+              List.of(Blobs.toId(file)));
+        }
+      } else if (isListed
+          && findPossibleHolders(List.of(file), /* includesRegions= */ true).isEmpty()) {
+        replica.commit(
+            Commands.createCopy(
+                CopyCommand.newBuilder().setRemoveFiles(FileList.newBuilder().addFiles(file))));
+      }
+    }
   }
 
   /** Tries each of {@code files}, and returns those that are still absent. */

@@ -31,12 +31,13 @@ class FileLossesTest {
     }
 
     assertThat(FileLosses.describeLoss(state.build(), _ -> false))
-        .isEqualTo(FileLoss.newBuilder().setVersionCount(1).setApprovedVersion(2).build());
+        .isEqualTo(FileLoss.newBuilder().setVersionCount(1).putApprovedVersions("", 2).build());
   }
 
   @Test
   void approvedWeightsThatAnotherVersionSharesAreNotLost() {
-    assertThat(FileLosses.describeLoss(state.build(), _ -> true).getApprovedVersion()).isZero();
+    assertThat(FileLosses.describeLoss(state.build(), _ -> true).getApprovedVersionsMap())
+        .isEmpty();
   }
 
   private void serveVersion(Version.Builder version) {

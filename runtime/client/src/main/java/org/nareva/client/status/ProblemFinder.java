@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.nareva.client.NodeStatuses;
@@ -365,12 +366,14 @@ final class ProblemFinder {
       return;
     }
     FileLoss loss = national.getDetails().getFileLoss();
-    if (loss.getApprovedVersion() > 0) {
+    for (var approval : new TreeMap<>(loss.getApprovedVersionsMap()).entrySet()) {
       problems.add(
           new Problem(
               CRITICAL,
-              "The approved version %d has lost its weights, so its readers fail."
-                  .formatted(loss.getApprovedVersion()),
+              "The approved version %d%s has lost its weights, so its readers fail."
+                  .formatted(
+                      approval.getValue(),
+                      approval.getKey().isEmpty() ? "" : " of task " + approval.getKey()),
               FILE_LOSS_ACTION + " Otherwise run 'nareva model approve' with another version."));
     }
     addProblem(

@@ -279,7 +279,7 @@ class ProblemsTest {
     assertThat(createStatus().problems()).isEmpty();
     assertThat(createStatus().lostVersionCount()).isEqualTo(3);
 
-    loss.setApprovedVersion(2);
+    loss.putApprovedVersions("", 2);
     assertThat(createStatus().problems())
         .map(Problem::severity)
         .containsExactly(Problem.Severity.CRITICAL);

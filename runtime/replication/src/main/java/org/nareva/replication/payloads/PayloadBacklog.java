@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.nareva.replication.PayloadArchive;
@@ -55,6 +56,9 @@ public final class PayloadBacklog {
 
   /** Whether the archive may have absent payloads that no fetch has tried. */
   private final AtomicBoolean needsScan = new AtomicBoolean();
+
+  /** The scans that {@code needsScan} has caused, and that have not ended. */
+  private final AtomicInteger scanCount = new AtomicInteger();
 
   private Iterator<BlobId> checkCursor = Collections.emptyIterator();
   private PayloadUsage usage = new PayloadUsage(Long.MIN_VALUE, Set.of(), Set.of());
@@ -138,6 +142,13 @@ public final class PayloadBacklog {
     return findMissing().stream().noneMatch(damaged::contains);
   }
 
+  public boolean hasWholeArchive() {
+    var _ = refreshUsage();
+    return !needsScan.get()
+        && scanCount.get() == 0
+        && findMissing().stream().noneMatch(archive::isRequired);
+  }
+
   /** Returns the payloads in use, with only the next few of the archive. */
   synchronized List<BlobId> selectPayloadsToCheck() {
     List<BlobId> ids = new ArrayList<>(refreshUsage().inUse());
@@ -176,13 +187,18 @@ public final class PayloadBacklog {
 
   /** Calls {@link #fetchArchive} if {@link #findMissing} has omitted payloads. */
   void fetchArchiveIfChanged(int parallelism) throws IOException, InterruptedException {
-    if (needsScan.getAndSet(false)) {
-      try {
-        fetchArchive(parallelism);
-      } catch (IOException | RuntimeException e) {
-        needsScan.set(true);
-        throw e;
-      }
+    if (!needsScan.get()) {
+      return;
+    }
+    scanCount.incrementAndGet();
+    try {
+      needsScan.set(false);
+      fetchArchive(parallelism);
+    } catch (IOException | RuntimeException e) {
+      needsScan.set(true);
+      throw e;
+    } finally {
+      scanCount.decrementAndGet();
     }
   }
 
