@@ -1,11 +1,15 @@
 """Step 2 of docs/design/patient-unit-proof.md: no state passes from one patient to another."""
 
 import array
+import ctypes.util
 import itertools
 import os
 import queue
 import signal
+import subprocess
+import sys
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -81,6 +85,53 @@ def test_state_of_the_caller_and_of_its_iterator_reaches_no_patient(worker_count
         results.append(result)
 
     assert results == list(range(7))
+
+
+@pytest.mark.parametrize("worker_count", [1, 3])
+@pytest.mark.parametrize("mode", ["rb", "r+b"])
+def test_each_patient_has_its_own_file_offset(tmp_path: Path, mode: str, worker_count: int) -> None:
+    path = tmp_path / "table"
+    np.arange(128, dtype="u1").repeat(1024).tofile(path)
+    with path.open(mode) as table:
+        table.read(16)
+
+        def generate_patients() -> Iterator[int]:
+            for index in (100, 4, 4, 50):
+                table.seek(index * 1000)
+                table.read(1)
+                yield index
+
+        def read_entries(index: int) -> tuple[int, int]:
+            following = table.read(20 * 1024)[-1]
+            table.seek(index * 1024)
+            return following, table.read(1024)[0]
+
+        results = nareva.map_patients(read_entries, generate_patients(), worker_count=worker_count)
+
+        assert list(results) == [(20, 100), (20, 4), (20, 4), (20, 50)]
+
+
+@pytest.mark.skipif(not ctypes.util.find_library("gomp"), reason="needs GNU OpenMP")
+@pytest.mark.parametrize("thread_count", [0, 2], ids=["default", "explicit"])
+def test_patient_can_use_openmp_after_the_caller(thread_count: int) -> None:
+    code = f"""
+import ctypes, ctypes.util, signal, nareva
+openmp = ctypes.CDLL(ctypes.util.find_library("gomp"))
+body = ctypes.CFUNCTYPE(None, ctypes.c_void_p)(lambda _: None)
+def run_region(patient):
+    signal.alarm(30)  # Ends a process that hangs.
+    openmp.GOMP_parallel(body, None, {thread_count}, 0)
+    signal.alarm(0)
+    return patient
+run_region(0)
+assert list(nareva.map_patients(run_region, [1, 2], worker_count=2)) == [1, 2]
+"""
+    subprocess.run(
+        [sys.executable, "-c", code],
+        cwd=Path(nareva.__file__).parents[1],
+        env=os.environ | {"OMP_NUM_THREADS": "2"},
+        check=True,
+    )
 
 
 def test_skips_only_a_patient_whose_call_fails(capfd: pytest.CaptureFixture[str]) -> None:

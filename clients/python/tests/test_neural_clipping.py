@@ -212,6 +212,27 @@ def add_call_count(layer, numbers):
     return layer.linear(numbers + layer.call_count)
 
 
+def create_hooked_layer():
+    layer = nn.Linear(3, 1)
+    layer.weight.register_hook(torch.zeros_like)
+    return layer
+
+
+@pytest.mark.parametrize(
+    "apply_operation",
+    [torch.erfinv, lambda x: x.index_fill(1, x[0].long(), 0)],
+    ids=["unlisted", "mixing"],
+)
+def test_skips_only_a_patient_who_reaches_an_unsupported_operation(apply_operation, capsys):
+    network = Function(lambda f, x: f.linear(apply_operation(x) if len(x) == 3 else x))
+    records = neural.PatientRecords([torch.rand(4, 3)], torch.arange(4))
+
+    actual = compute_sum(network, add_patient(records, [torch.rand(3, 3)]), 1, network)
+
+    assert torch.equal(actual, compute_sum(network, records, 1, network))
+    assert "is not tested to keep the patients" in capsys.readouterr().err
+
+
 @pytest.mark.filterwarnings("ignore:.*torch.jit")
 @pytest.mark.parametrize(
     ("create_network", "message"),
@@ -223,11 +244,17 @@ def add_call_count(layer, numbers):
         (lambda: Function(add_previous_input), "from an earlier call"),
         (lambda: Function(add_call_count), "keep no state"),
         (lambda: Function(lambda f, x: f.linear(x) if x.sum() else x), "compute_patient_updates"),
-        (lambda: Function(lambda f, x: f.linear(x + torch.randn(3))), "random numbers"),
+        (lambda: Function(lambda f, x: f.linear(x + torch.randn(3))), "^torch.randn is"),
         (lambda: Function(lambda f, x: f.linear(x.view(3))), "two rows of zeros"),
         (lambda: Function(lambda _, x: functional.embedding_bag(x.long(), x)), "use Embedding"),
-        (lambda: Function(lambda f, x: torch.embedding(f.linear(x), x.long())), "^embedding can"),
+        (lambda: Function(lambda f, x: torch.embedding(f.linear(x), x.long())), "^torch.embedding"),
         (lambda: Function(lambda f, x: f.linear(x).index_fill(1, x[0].long(), 0)), "index_fill"),
+        (lambda: Function(lambda f, x: f.linear(x).take(x[0].long())), "^torch.Tensor.take is"),
+        (lambda: Function(lambda f, x: f.linear(x + torch.empty(3))), "^torch.empty .* use zeros"),
+        (lambda: Function(lambda f, x: f.linear(torch.ops.aten.neg(x))), "^aten.neg is"),
+        (lambda: nn.Sequential(torch.jit.script(nn.Tanh()), nn.Linear(3, 1)), "TorchScript"),
+        (lambda: nn.LSTM(3, 1), "^torch.lstm is"),
+        (create_hooked_layer, "'weight' has a gradient hook"),
         (lambda: Function(lambda f, x: x), "depends on no parameter"),
         (lambda: torch.jit.trace(nn.Linear(3, 1), torch.zeros(1, 3)), "TorchScript"),
     ],

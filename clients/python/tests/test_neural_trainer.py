@@ -93,6 +93,28 @@ def site(tmp_path, monkeypatch):
     return Site(tmp_path)
 
 
+def test_stores_and_fills_a_shared_statistics_layer_once(site):
+    network = torch.nn.Module()
+    network.present = network.earlier = neural.CodeEmbedding(4, 2)
+    neural.save_network(network, site.model)
+    records = neural.PatientRecords([torch.tensor([1]), torch.tensor([3])], torch.zeros(1))
+
+    def prepare_training(task):
+        neural.load_network(network, task.weights)
+        return neural.Training(
+            network, records, lambda first, second: network.present(first) + network.earlier(second)
+        )
+
+    neural.run_network_trainer(prepare_training)
+
+    metadata = site.read_metadata()
+    assert "frozen_tensors" not in metadata
+    statistics = json.loads(metadata["run_plan"])["statistics"]
+    assert statistics.keys() == {"earlier.code_counts", NORM_COUNTS}
+    counts = load_file(site.directory / "output")["earlier.code_counts"]
+    assert counts.nonzero()[0].tolist() == [1, 3]
+
+
 def test_saves_adam_and_freezes_no_statistic(site):
     metadata = site.read_metadata()
     assert json.loads(metadata["frozen_tensors"]) == ["offset"]

@@ -2,26 +2,33 @@
 
 The caller forks its workers before it takes the first patient. A worker runs none of the trainer's
 code: it forks a child for each patient, and relays the child's result. So every child starts from
-the same memory, and what it writes there ends with it.
+the same memory and the same file offsets, and what it changes in them ends with it.
 """
 
 import contextlib
+import ctypes
+import fcntl
 import io
 import os
 import pickle
+import re
 import signal
+import stat
 import sys
 import traceback
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from multiprocessing.connection import Connection, Pipe
+from pathlib import Path
 from typing import Any, TypeVar
 
 Patient = TypeVar("Patient")
 Result = TypeVar("Result")
 
 _MAX_DEFAULT_WORKER_COUNT = 8
+_PROCESS_DIRECTORY = Path("/proc/self")
+_OMP_PAUSE_SOFT = 1
 
 
 def map_patients(
@@ -32,17 +39,25 @@ def map_patients(
 ) -> Iterator[Result]:
     """Yield compute_update(patient) for each patient, in order, and computed in a forked process.
 
-    No state in memory passes from one patient to another, or back to the caller. Patients and
-    results must be picklable. A patient whose call raises an exception or crashes is logged and
-    skipped. worker_count calls run at once: by default one less than the cores, and at most 8.
+    No state in memory and no file offset passes from one patient to another, or back to the
+    caller. Patients and results must be picklable. A patient whose call raises an exception or
+    crashes is logged and skipped. worker_count calls run at once: by default one less than the
+    cores, and at most 8.
     """
     if worker_count is None:
         worker_count = min(max(_count_cores() - 1, 1), _MAX_DEFAULT_WORKER_COUNT)
     if worker_count < 1:
         raise ValueError(f"worker_count must be at least 1, got {worker_count}")
+    offsets = _read_file_offsets()
+
+    def compute_isolated(patient: Patient) -> Result:
+        _reopen_files(offsets)
+        _reseed_generators()
+        return compute_update(patient)
+
     with contextlib.ExitStack() as stack:
         idle_workers = [
-            stack.enter_context(_run_worker(compute_update)) for _ in range(worker_count)
+            stack.enter_context(_run_worker(compute_isolated)) for _ in range(worker_count)
         ]
         busy_workers: deque[Connection] = deque()
         for patient in patients:
@@ -66,11 +81,18 @@ def _count_cores() -> int:
 def _run_worker(compute_update: Callable[[Any], Any]) -> Iterator[Connection]:
     """Fork a worker, and return the connection to it. It is killed when the context ends."""
     connection, worker_connection = Pipe()
+    # A forked process would wait forever for the threads of its parent's OpenMP pools.
+    runtimes = _list_openmp_runtimes()
+    for runtime in runtimes:
+        if hasattr(runtime, "omp_pause_resource_all"):
+            runtime.omp_pause_resource_all(_OMP_PAUSE_SOFT)
 
     def serve_requests() -> None:
         connection.close()  # The worker must see the end of the stream if the caller is killed.
         if torch := sys.modules.get("torch"):
-            torch.set_num_threads(1)  # A forked process hangs in its parent's OpenMP pool.
+            torch.set_num_threads(1)
+        for runtime in runtimes:
+            runtime.omp_set_num_threads(1)
         with contextlib.suppress(EOFError, ConnectionError):
             while True:
                 request = worker_connection.recv_bytes()
@@ -84,6 +106,35 @@ def _run_worker(compute_update: Callable[[Any], Any]) -> Iterator[Connection]:
         finally:
             os.kill(pid, signal.SIGKILL)
             os.waitpid(pid, 0)
+
+
+def _list_openmp_runtimes() -> list[ctypes.CDLL]:
+    """Return the loaded copies of GNU OpenMP. Other runtimes handle a fork themselves."""
+    maps = _PROCESS_DIRECTORY / "maps"
+    paths = re.findall(rb"(?m) (/.*/libgomp[^/ \n]*)$", maps.read_bytes() if maps.exists() else b"")
+    return [ctypes.CDLL(os.fsdecode(path), os.RTLD_NOLOAD) for path in set(paths)]
+
+
+def _read_file_offsets() -> dict[int, int]:
+    """Return the offset of each readable regular file but the standard outputs, by descriptor."""
+    offsets = {}
+    for descriptor in map(int, os.listdir("/dev/fd")):
+        with contextlib.suppress(OSError):  # The listing's own descriptor is closed.
+            is_readable = fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE != os.O_WRONLY
+            is_output = any(os.path.sameopenfile(descriptor, each) for each in (1, 2))
+            if is_readable and not is_output and stat.S_ISREG(os.fstat(descriptor).st_mode):
+                offsets[descriptor] = os.lseek(descriptor, 0, os.SEEK_CUR)
+    return offsets
+
+
+def _reopen_files(offsets: dict[int, int]) -> None:
+    """Give each descriptor an offset of its own: fork shares it with every other process."""
+    for descriptor, offset in offsets.items():
+        flags = fcntl.fcntl(descriptor, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_APPEND)
+        copy = os.open(_PROCESS_DIRECTORY / "fd" / str(descriptor), flags)
+        os.lseek(copy, offset, os.SEEK_SET)
+        os.dup2(copy, descriptor, os.get_inheritable(descriptor))
+        os.close(copy)
 
 
 def _compute_in_child(compute_update: Callable[[Any], Any], request: bytes) -> bytes:
@@ -101,7 +152,6 @@ def _compute_in_child(compute_update: Callable[[Any], Any], request: bytes) -> b
 
 
 def _write_result(compute_update: Callable[[Any], Any], request: bytes, descriptor: int) -> None:
-    _reseed_generators()
     with open(descriptor, "wb") as pipe:
         pipe.write(_serialize(compute_update(pickle.loads(request))))
 

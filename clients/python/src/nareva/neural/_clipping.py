@@ -9,6 +9,7 @@ import torch
 from torch import Tensor
 
 from nareva.neural._encoders import PatientRecords
+from nareva.neural._operations import UnsupportedOperationError
 from nareva.neural._recording import BatchRecorder, PatientMixingError
 from nareva.neural._terms import PatientTerms
 from nareva.patients import MAX_PATIENT_COUNT
@@ -73,6 +74,12 @@ def prepare_network(
     }
     if not parameters:
         raise ValueError("the network has no parameter with requires_grad")
+    for name, parameter in parameters.items():
+        if parameter._backward_hooks:
+            raise ValueError(
+                f"parameter {name!r} has a gradient hook, which batched clipping cannot call; use"
+                " nareva.compute_patient_updates"
+            )
     device = next(iter(parameters.values())).device
     batches = [_create_blank_batch(records, row_count, device) for row_count in (1, 2, 1)]
     try:
@@ -145,6 +152,10 @@ def _try_terms(
         return compute_terms(recorder, batch)
     except (PatientMixingError, MemoryError, torch.OutOfMemoryError):
         raise
+    except UnsupportedOperationError as error:
+        # Only some row counts reach it, so a failure would reveal that a patient has one of them.
+        sys.stderr.write(f"warning: the affected patients add nothing: {error}\n")
+        return None
     except Exception:  # noqa: BLE001 - No patient may decide whether the site takes part.
         traceback.print_exc(limit=-1)
         return None

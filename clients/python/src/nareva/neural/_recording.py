@@ -1,8 +1,8 @@
 """Runs a loss function of one patient on a batch, and records what their gradients consist of.
 
-torch.vmap keeps the patients apart: the function sees no batch axis, so none of its operations can
-combine two patients. A linear layer or an embedding is recorded as its input and its output's
-gradient. For any other use of a parameter, each patient gets a view with its own gradient.
+torch.vmap keeps the patients apart: the function sees no batch axis, and may use only the
+operations in _operations.py. A linear layer or an embedding is recorded as its input and its
+output's gradient. For any other use of a parameter, each patient gets a view with its own gradient.
 """
 
 import contextlib
@@ -14,12 +14,10 @@ from torch import Tensor
 from torch.nn import functional
 from torch.nn.attention import SDPBackend, sdpa_kernel
 
+from nareva.neural._operations import UnsupportedOperationError, require_supported
 from nareva.neural._terms import PatientTerms, Products
 
 _OWNER_ATTRIBUTE = "_nareva_batch"
-# Their batching rules concatenate all patients' tensors and add an offset to each index, so a
-# negative or excessive index selects another patient's values.
-_OFFSET_OPERATIONS = frozenset({"embedding", "index_fill", "index_fill_"})
 
 
 class PatientMixingError(ValueError):
@@ -72,7 +70,8 @@ class BatchRecorder(torch.overrides.TorchFunctionMode):
             self._marker = rows[0]
             _map_tensors(self._claim_tensor, rows)
             with self:
-                return function(*rows)
+                output = function(*rows)
+            return self._require_current(output)
 
         with torch.enable_grad(), _use_plain_attention():
             outputs: Tensor = torch.vmap(compute_recorded_output)(*batch)
@@ -99,13 +98,15 @@ class BatchRecorder(torch.overrides.TorchFunctionMode):
             results.append(batched.detach())
             return batched
 
-        _Unbatch.apply(tensor, self._marker, keep_tensor)  # type: ignore[no-untyped-call]
+        with torch._C.DisableTorchFunction():
+            _Unbatch.apply(tensor, self._marker, keep_tensor)  # type: ignore[no-untyped-call]
         return results[0]
 
     def __torch_function__(
         self, function: Any, types: Any, arguments: Any = (), options: Any = None
     ) -> Any:
         options = options or {}
+        require_supported(function)
         _map_tensors(self._require_current, (arguments, options))
         if function is functional.multi_head_attention_forward:
             with self:
@@ -114,14 +115,9 @@ class BatchRecorder(torch.overrides.TorchFunctionMode):
             result = self._apply_linear(*arguments, **options)
         elif function is functional.embedding:
             result = self._apply_embedding(*arguments, **options)
-        elif function is functional.embedding_bag:
-            raise ValueError("EmbeddingBag is not supported; use Embedding, and sum its result")
         elif function is functional.batch_norm and options["training"]:
-            raise PatientMixingError("batch_norm with training=True mixes patients; use layer_norm")
-        elif (name := getattr(function, "__name__", "").partition(".")[0]) in _OFFSET_OPERATIONS:
-            raise PatientMixingError(
-                f"{name} can index another patient's tensor; use torch.nn.functional.embedding,"
-                " masked_fill or scatter"
+            raise UnsupportedOperationError(
+                "batch_norm with training=True mixes patients; use layer_norm"
             )
         else:
             arguments, options = _map_tensors(self._get_view, (arguments, options))
@@ -158,7 +154,7 @@ class BatchRecorder(torch.overrides.TorchFunctionMode):
         **_: Any,
     ) -> Tensor:
         if max_norm is not None or scale_grad_by_freq:
-            raise PatientMixingError(
+            raise UnsupportedOperationError(
                 "an embedding with max_norm or scale_grad_by_freq mixes patients; omit both"
             )
         name = self._names.get(id(weight))
@@ -207,13 +203,20 @@ class BatchRecorder(torch.overrides.TorchFunctionMode):
         return self._terms.setdefault(name, PatientTerms(self._parameters[name].shape))
 
     def _claim_tensor(self, tensor: Tensor) -> Tensor:
-        if torch.func.debug_unwrap(tensor, recurse=False) is not tensor:
+        if _is_batched(tensor):
             setattr(tensor, _OWNER_ATTRIBUTE, self._identity)
             self.value_count += tensor.numel()
         return tensor
 
     def _require_current(self, tensor: Tensor) -> Tensor:
-        if getattr(tensor, _OWNER_ATTRIBUTE, self._identity) is not self._identity:
+        owner = getattr(tensor, _OWNER_ATTRIBUTE, None)
+        if owner is None and _is_batched(tensor):
+            raise UnsupportedOperationError(
+                "TorchScript, torch.func, an extension or a custom autograd function computed a"
+                " tensor, and is not tested to keep the patients of a batch apart; use"
+                " nareva.compute_patient_updates"
+            )
+        if owner is not None and owner is not self._identity:
             raise PatientMixingError(
                 "the network or compute_loss keeps a tensor from an earlier call, which mixes"
                 " patients; keep no state between calls"
@@ -221,8 +224,12 @@ class BatchRecorder(torch.overrides.TorchFunctionMode):
         return tensor
 
 
+def _is_batched(tensor: Tensor) -> bool:
+    return torch.func.debug_unwrap(tensor, recurse=False) is not tensor
+
+
 def _select_rows(indices: Tensor, table: Tensor, padding_index: int | None) -> Tensor:
-    """As functional.embedding, which for a batched table is one of _OFFSET_OPERATIONS.
+    """As functional.embedding, whose batching rule concatenates all patients' tables.
 
     Its padding_idx would also apply only to the first patient of a batch.
     """

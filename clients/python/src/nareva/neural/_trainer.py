@@ -71,6 +71,7 @@ def save_network(
     """Write the initial model of a run that sets its own clip norm and fills its statistics."""
     state = dict(network.state_dict(keep_vars=True))
     statistics = {name: (phase, phase) for name, _, phase in _list_statistics(network)}
+    statistic_ids = {id(state[name]) for name in statistics}
     norm_phase = 1 if statistics else 0
     statistics[_NORM_COUNTS] = (norm_phase, norm_phase + 1)
     state[_NORM_COUNTS] = torch.zeros(_NORM_BIN_COUNT)
@@ -80,7 +81,9 @@ def save_network(
     save_weights(
         state,
         path,
-        frozen=set(frozen) - statistics.keys(),
+        frozen=[
+            name for name in frozen if name != _NORM_COUNTS and id(state[name]) not in statistic_ids
+        ],
         optimizer=optimizer,
         round_config=round_config,
         statistics=statistics,
@@ -181,13 +184,14 @@ def _is_integer(value: Any) -> bool:
 
 
 def _list_statistics(network: torch.nn.Module) -> list[tuple[str, StatisticsLayer, int]]:
-    """Return each statistic's tensor name, layer and phase."""
-    return [
-        (f"{prefix}.{name}" if prefix else name, layer, phase)
-        for prefix, layer in network.named_modules()
-        if isinstance(layer, StatisticsLayer)
-        for phase, name in enumerate(layer.statistic_names)
-    ]
+    """Return each statistic's stored name, layer and phase."""
+    names: dict[tuple[StatisticsLayer, int], list[str]] = {}
+    for prefix, layer in network.named_modules(remove_duplicate=False):
+        if isinstance(layer, StatisticsLayer):
+            for phase, name in enumerate(layer.statistic_names):
+                names.setdefault((layer, phase), []).append(f"{prefix}.{name}" if prefix else name)
+    # A shared layer is stored under the first of its names.
+    return [(min(each), layer, phase) for (layer, phase), each in names.items()]
 
 
 @contextlib.contextmanager
