@@ -1,7 +1,6 @@
 """Step 2 of docs/design/patient-unit-proof.md: no state passes from one patient to another."""
 
 import array
-import ctypes.util
 import itertools
 import os
 import queue
@@ -19,6 +18,8 @@ import pytest
 import nareva
 
 GLOBAL_HISTORY: list[float] = []
+# The system's copy: in a conda environment, that name is a link to LLVM's runtime.
+GNU_OPENMP = next(Path("/usr/lib").glob("*/libgomp.so.1"), None)
 
 
 def compute_gradients(compute_gradient: Callable[[float], float]) -> list[float]:
@@ -111,12 +112,13 @@ def test_each_patient_has_its_own_file_offset(tmp_path: Path, mode: str, worker_
         assert list(results) == [(20, 100), (20, 4), (20, 4), (20, 50)]
 
 
-@pytest.mark.skipif(not ctypes.util.find_library("gomp"), reason="needs GNU OpenMP")
+@pytest.mark.skipif(GNU_OPENMP is None, reason="needs GNU OpenMP")
 @pytest.mark.parametrize("thread_count", [0, 2], ids=["default", "explicit"])
 def test_patient_can_use_openmp_after_the_caller(thread_count: int) -> None:
     code = f"""
-import ctypes, ctypes.util, signal, nareva
-openmp = ctypes.CDLL(ctypes.util.find_library("gomp"))
+import ctypes, signal
+openmp = ctypes.CDLL("{GNU_OPENMP}")
+import nareva
 body = ctypes.CFUNCTYPE(None, ctypes.c_void_p)(lambda _: None)
 def run_region(patient):
     signal.alarm(30)  # Ends a process that hangs.
