@@ -8,7 +8,7 @@ Model testers found these with `predict` and `records import`. Each exited with 
 | A stay of 3 days had a risk of 0.99999 | Arrow and Spark store a duration as a plain integer, and name its type only in the footer | `ParquetField` reads both schemas. `duration_unit` converts a duration from any source. |
 | A struct was the category `PqStruct{code=icu}`, and a pandas period an ordinal | Any object was printed | `FieldType` states what is unreadable. |
 | Midnight in Berlin was the previous day | Parquet stores UTC | Arrow's time zone applies. |
-| A site ran out of heap on 300 unused columns | No projection, and batches of at least 16,384 rows | A projection, and Hardwood 1.1.0, which sizes batches by bytes |
+| A site ran out of heap on 300 unused columns | No projection, and batches of at least 16,384 rows | A projection, and Hardwood 1.1.0, which sizes batches by bytes, without its read-ahead threads |
 | `jdbc:sqlite:` always failed | Its driver cannot become read-only once it is open | It opens read-only. |
 | An error quoted an Oracle URL's password | The pattern lacked `user/password@` | It has it. |
 

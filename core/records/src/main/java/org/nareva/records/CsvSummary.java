@@ -18,6 +18,7 @@ public final class CsvSummary {
   private final List<SkippedRow> examples = new ArrayList<>();
   private final Map<String, String> warningsByColumn = new LinkedHashMap<>();
   private long recordCount;
+  private long lastRecordLine;
   private long positiveCount;
   private long skippedRowCount;
   private long truncatedPatientCount;
@@ -75,7 +76,13 @@ public final class CsvSummary {
 
   void addRecord(EncodedRecord record) {
     recordCount++;
+    lastRecordLine = record.getPosition();
     positiveCount += record.isPositive() ? 1 : 0;
+  }
+
+  /** Returns 0 if there is no record. */
+  long getLastRecordLine() {
+    return lastRecordLine;
   }
 
   void addWarning(long line, String column, String detail) {

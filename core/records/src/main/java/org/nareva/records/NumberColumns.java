@@ -22,7 +22,7 @@ final class NumberColumns {
   /** What one column's cells show about its notation. */
   static final class Evidence {
     final boolean isText;
-    boolean hasAmbiguousFraction;
+    long ambiguousCount;
     boolean hasUnambiguousFraction;
     boolean hasLargeInteger;
 
@@ -102,15 +102,21 @@ final class NumberColumns {
    * column's fractions settle that, unless this one also has integers, as in 850 and 1,234.
    */
   Optional<String> findAmbiguity(Evidence column) {
-    if (!column.hasAmbiguousFraction
+    if (column.ambiguousCount == 0
         || column.hasUnambiguousFraction
         || (hasProvenNotation && !column.hasLargeInteger)) {
       return Optional.empty();
     }
-    boolean hasPoint = notation == DECIMAL_POINT;
-    return Optional.of(
-        "a number such as 1%1$s234 is ambiguous; declare decimal_separator = \"%1$s\" for a fraction, or decimal_separator = \"%2$s\" for 1234"
-            .formatted(hasPoint ? "." : ",", hasPoint ? "," : "."));
+    return Optional.of(describeAmbiguity());
+  }
+
+  boolean hasDecimalComma() {
+    return notation == DECIMAL_COMMA;
+  }
+
+  String describeAmbiguity() {
+    return "a number such as 1%1$s234 is ambiguous; declare decimal_separator = \"%1$s\" for a fraction, or decimal_separator = \"%2$s\" for 1234"
+        .formatted(hasDecimalComma() ? "," : ".", hasDecimalComma() ? "." : ",");
   }
 
   String normalizeCell(String cell, Evidence column) throws InvalidCellException {
@@ -169,7 +175,7 @@ final class NumberColumns {
         throw new InvalidCellException(AMBIGUITY_ERROR);
       }
       rowIsAmbiguous = true;
-      column.hasAmbiguousFraction = true;
+      column.ambiguousCount++;
     }
     return own;
   }

@@ -1,5 +1,6 @@
 package org.nareva.records;
 
+import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.reader.ParquetFileReader;
@@ -28,6 +29,9 @@ final class ParquetSource implements RowSource {
           CompressionCodec.GZIP,
           CompressionCodec.UNCOMPRESSED);
 
+  /** Has no threads, which would decode several pages of every column ahead of the reader. */
+  private static final HardwoodContext CONTEXT = HardwoodContext.create(0);
+
   private final Path path;
   private final ParquetFileReader file;
   private final List<ParquetField> fields;
@@ -42,7 +46,7 @@ final class ParquetSource implements RowSource {
   ParquetSource(Path path) throws IOException {
     this.path = path;
     try {
-      file = ParquetFileReader.open(InputFile.of(path));
+      file = ParquetFileReader.open(InputFile.of(path), CONTEXT);
     } catch (IOException | RuntimeException e) {
       throw createError(e);
     }

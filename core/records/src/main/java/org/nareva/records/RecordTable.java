@@ -84,7 +84,14 @@ final class RecordTable implements Closeable {
     names = source.getNames().stream().map(CellText::normalizeColumnName).toList();
     numbers = new NumberColumns(source, declaration, getEncoding(schema));
     var context =
-        new TypedColumn.Context(source, numbers, mode, declaration.equals(Declaration.SNAPSHOT));
+        new TypedColumn.Context(
+            source,
+            numbers,
+            mode,
+            declaration.equals(Declaration.SNAPSHOT),
+            input instanceof StoredExport export && mode == ReadMode.UNATTENDED
+                ? export.layout().acceptedNumbers()
+                : List.of());
     ids = new PatientIds(declaration);
     String id =
         schema != null
@@ -152,7 +159,8 @@ final class RecordTable implements Closeable {
         column,
         declaration,
         schema,
-        new TypedColumn.Context(source, parser, ReadMode.ATTENDED, /* isSnapshot= */ false));
+        new TypedColumn.Context(
+            source, parser, ReadMode.ATTENDED, /* isSnapshot= */ false, List.of()));
   }
 
   private static int getEncoding(@Nullable RecordSchema schema) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
@@ -40,6 +41,7 @@ public record StoredExport(
    * @param source the original's name, for messages
    * @param path of the copy, relative to the directory
    * @param isJudged whether a command has verified the structure of every row
+   * @param acceptedNumbers the numeric columns in which a command has found no ambiguous number
    * @param dialect null unless the copy is a CSV table
    * @param problem why the copy is no table, so that only an own trainer can read it
    */
@@ -48,6 +50,7 @@ public record StoredExport(
       @JsonProperty("path") String path,
       @JsonProperty("is_spooled") boolean isSpooled,
       @JsonProperty("is_judged") boolean isJudged,
+      @JsonProperty("accepted_numbers") List<String> acceptedNumbers,
       @JsonProperty("patient_id") @Nullable String patientId,
       @JsonProperty("dialect") @Nullable Dialect dialect,
       @JsonProperty("problem") @Nullable String problem) {}
@@ -91,6 +94,9 @@ public record StoredExport(
             DATA_NAME,
             /* isSpooled= */ !(input instanceof RecordsInput.File),
             /* isJudged= */ request.mode() == ReadMode.ATTENDED,
+            request.mode() == ReadMode.ATTENDED
+                ? listNumberColumns(target, declaration)
+                : List.of(),
             request.patientId(),
             dialect,
             /* problem= */ null);
@@ -121,6 +127,7 @@ public record StoredExport(
             directory.relativize(copy).toString(),
             /* isSpooled= */ false,
             /* isJudged= */ false,
+            /* acceptedNumbers= */ List.of(),
             request.patientId(),
             dialect,
             problem));
@@ -147,6 +154,21 @@ public record StoredExport(
 
   public Path getDataPath() {
     return directory.resolve(layout.path()).normalize();
+  }
+
+  private static List<String> listNumberColumns(
+      TableImport.Target target, Declaration declaration) {
+    return switch (target) {
+      case TableImport.Target.BuiltIn builtIn -> builtIn.schema().numeric();
+      case TableImport.Target.OwnTrainer own ->
+          Stream.concat(
+                  own.numberColumns().stream(),
+                  declaration.columns().keySet().stream()
+                      .filter(
+                          name -> declaration.getRules(name).resolveType() == ColumnType.NUMBER))
+              .toList();
+      default -> List.of();
+    };
   }
 
   /** Returns null for a Parquet file. */

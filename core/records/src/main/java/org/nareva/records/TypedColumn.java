@@ -31,8 +31,14 @@ final class TypedColumn {
    * What the columns of one table share.
    *
    * @param isSnapshot whether an import has already resolved every ambiguous cell
+   * @param acceptedNumbers the columns whose numbers an earlier command has found unambiguous
    */
-  record Context(RowSource source, NumberColumns numbers, ReadMode mode, boolean isSnapshot) {}
+  record Context(
+      RowSource source,
+      NumberColumns numbers,
+      ReadMode mode,
+      boolean isSnapshot,
+      List<String> acceptedNumbers) {}
 
   final String name;
   final ColumnType type;
@@ -51,6 +57,11 @@ final class TypedColumn {
   private final Map<String, String> checkedTexts = new HashMap<>();
   private final NumberColumns.Evidence notationEvidence;
   private final SentinelChecker sentinels;
+  private final TotalsChecker totals = new TotalsChecker();
+  private final boolean isAccepted;
+
+  /** Of the row being read. */
+  private long line;
 
   /** Why the field's type makes every cell unreadable; empty if it does not. */
   private final String typeError;
@@ -82,6 +93,8 @@ final class TypedColumn {
     fieldType = context.source().getFieldType(fieldIndex);
     notationEvidence = new NumberColumns.Evidence(fieldType == FieldType.TEXT);
     sentinels = new SentinelChecker(name, rules);
+    isAccepted =
+        RecordSchema.findUnlistedColumn(List.of(name), context.acceptedNumbers()).isEmpty();
     typeError = findTypeError();
     if (!typeError.isEmpty() && context.mode() == ReadMode.ATTENDED) {
       throw new InvalidCellException(typeError);
@@ -113,10 +126,9 @@ final class TypedColumn {
             "the cell starts with a quote that does not enclose it; if quotes are text, declare"
                 + " quoting = false");
       }
+      line = row.line();
       String cell = normalizeCell(row.fields().get(fieldIndex));
-      if (firstAmbiguousLine == 0 && notationEvidence.hasAmbiguousFraction) {
-        firstAmbiguousLine = row.line();
-      }
+      totals.addText(line, cell);
       return cell;
     } catch (InvalidCellException e) {
       if (isLenient) {
@@ -129,7 +141,16 @@ final class TypedColumn {
   /** Follows a table's last row. An ambiguous column refuses a person's command only. */
   static void reportProblems(List<TypedColumn> columns, ReadMode mode, CsvSummary summary) {
     List<String> problems = new ArrayList<>();
-    columns.forEach(column -> column.findAmbiguity().ifPresent(problems::add));
+    columns.stream()
+        .filter(column -> !column.isAccepted)
+        .forEach(column -> column.findAmbiguity().ifPresent(problems::add));
+    long lastLine = summary.getLastRecordLine();
+    if (TotalsChecker.isTotalsRow(
+        columns.stream().map(column -> column.totals).toList(), lastLine)) {
+      problems.add(
+          "line %d is a row of totals, since it sums the rows above it; delete it"
+              .formatted(lastLine));
+    }
     if (mode == ReadMode.ATTENDED && !problems.isEmpty()) {
       summary.addError(String.join(". Also, ", problems));
     }
@@ -243,6 +264,7 @@ final class TypedColumn {
         && missingCodes.contains(CellText.normalize(cell))) {
       return "";
     }
+    long ambiguousCount = notationEvidence.ambiguousCount;
     String text = parseNumber(cell);
     if (text.isEmpty() || context.isSnapshot()) {
       return text;
@@ -258,9 +280,22 @@ final class TypedColumn {
     if (rules.max() != null && value > rules.max()) {
       throw new InvalidCellException("the number is above the declared max " + rules.max());
     }
+    totals.addNumber(line, value);
+    boolean isNines = isExact && sentinels.addValue(value);
+    boolean isAmbiguous = notationEvidence.ambiguousCount > ambiguousCount;
+    if (isAmbiguous && firstAmbiguousLine == 0) {
+      firstAmbiguousLine = line;
+    }
+    if (context.mode() == ReadMode.ATTENDED || isAccepted) {
+      return text;
+    }
     // Without a person to ask, the other rows must not decide this cell's value.
-    return isExact && sentinels.addValue(value) && context.mode() == ReadMode.UNATTENDED
-        ? countUnclassifiedCell("a number is " + sentinels.describeValue(value))
+    if (isNines) {
+      return countUnclassifiedCell("a number is " + sentinels.describeValue(value));
+    }
+    // An exporter that writes 1.234 for 1234 has decimal commas, and so separates by semicolons.
+    return isAmbiguous && numbers.hasDecimalComma()
+        ? countUnclassifiedCell(numbers.describeAmbiguity())
         : text;
   }
 

@@ -237,6 +237,30 @@ class CellTypesTest {
   }
 
   @Test
+  void taskReadsAColumnAsTheCommandThatAcceptedIt() throws IOException {
+    List<String> cells = expandCells("999 1,234 2,5 14*200");
+    RecordSchema schema = RecordSchema.create("label", null, null, null, List.of("x"), null);
+    Map<ReadMode, List<String>> expectedByMode =
+        Map.of(
+            ReadMode.ATTENDED, List.of("999", "1.234", "2.5"),
+            ReadMode.UNATTENDED, List.of("", "", "2.5"));
+
+    for (ReadMode mode : ReadMode.values()) {
+      var request = new StoredExport.Request(directory.resolve("absent"), schema, null, mode, null);
+      StoredExport export =
+          StoredExport.storeTable(
+              writeColumn(';', cells),
+              new Target.BuiltIn(schema, /* isByPatient= */ false),
+              request,
+              Files.createTempDirectory(directory, "export"));
+      Snapshot snapshot = importColumn(export, "x", ColumnType.NUMBER, null, ReadMode.UNATTENDED);
+
+      assertThat(listCells(snapshot).subList(0, 3)).isEqualTo(expectedByMode.get(mode));
+      assertThat(snapshot.manifest().problem() == null).isEqualTo(mode == ReadMode.ATTENDED);
+    }
+  }
+
+  @Test
   void readsSqliteWithoutWriting() throws Exception {
     String url = "jdbc:sqlite:" + directory.resolve("clinic.db");
     try (var connection = DriverManager.getConnection(url);

@@ -2,7 +2,6 @@ package org.nareva.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -19,9 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.records.TableImport.Target;
-import org.opentest4j.MultipleFailuresError;
 
 /** In a case's text, a slash is a line break and H is the usual header. */
 class TableImportTest {
@@ -148,13 +145,16 @@ class TableImportTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "without declared values or ranges, such a row is a valid record",
-      withExceptions = MultipleFailuresError.class)
-  void skipsTotalsWithACountInTheIdColumn() throws IOException {
-    List<String> rows = readRows(importText("H/1,a,2,I10,1/2,a,3,I10,0/2,Total,5,,1", null));
+  void rejectsTotalsWithACountInTheIdColumn() throws IOException {
+    String rows = "H" + "/1,a,2,I10,0".repeat(10);
 
-    assertSoftly(softly -> softly.assertThat(rows).hasSize(2));
+    assertThatThrownBy(() -> importText("H/1,a,2,I10,1/2,a,3,I10,0/2,Total,5,,1", null))
+        .hasMessageContaining("line 4 is a row of totals");
+    assertThatThrownBy(() -> importText(rows + "/10,,20,,0", null))
+        .hasMessageContaining("line 12 is a row of totals");
+    assertThat(readRows(importText(rows + "/,Total,20,,0", null))).hasSize(10);
+    assertThat(readRows(importText(rows + "/2,Total,19,,0", null))).hasSize(11);
+    assertThat(readRows(importText("H/1,a,2,I10,1/2,a,3,I10,0/2,a,5,,1", null))).hasSize(3);
   }
 
   @Test
