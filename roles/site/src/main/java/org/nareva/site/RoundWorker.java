@@ -1,6 +1,7 @@
 package org.nareva.site;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -41,6 +42,8 @@ import org.slf4j.LoggerFactory;
  */
 final class RoundWorker implements Runnable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RoundWorker.class);
+  private static final Duration READ_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final int MAX_READ_FAILURE_COUNT = 30;
 
   private final SiteTasks tasks;
   private final RoundTask task;
@@ -363,27 +366,42 @@ final class RoundWorker implements Runnable {
   }
 
   private void deliverRelease(LedgerEntry entry) throws IOException, InterruptedException {
-    if (!payloadVerified) {
-      PlatformTask.run(() -> site.outbox().deleteIfCorrupt(entry.getHeader()));
-    }
-    Receipt receipt;
-    delivering = true;
-    try {
-      receipt = site.upstream().deliver(entry.createOffer(), site.outbox().getPath(round));
-    } catch (RefusedException refusal) {
-      reportRefusal(refusal.getRefusal());
-      throw refusal;
-    } catch (IOException failure) {
-      checkInterrupt();
-      LOGGER.warn("{} lost its payload of round {}: {}", getSiteId(), round, failure.toString());
-      throw new RefusedException(
-          Reason.PAYLOAD_LOST, "the payload of round " + round + " is missing or corrupt");
-    } finally {
-      delivering = false;
-    }
+    Receipt receipt = uploadPayload(entry);
     outcomeReported = true;
     progress = progress.withDelivery();
     recordDelivery(entry, receipt, site.ledger(), site.listener());
+  }
+
+  /** The release is paid, so a failed read is retried, and only a missing file counts as lost. */
+  private Receipt uploadPayload(LedgerEntry entry) throws IOException, InterruptedException {
+    Path file = site.outbox().getPath(round);
+    for (int failureCount = 1; ; failureCount++) {
+      try {
+        if (!payloadVerified) {
+          PlatformTask.run(() -> site.outbox().deleteIfCorrupt(entry.getHeader()));
+        }
+        delivering = true;
+        return site.upstream().deliver(entry.createOffer(), file);
+      } catch (RefusedException refusal) {
+        reportRefusal(refusal.getRefusal());
+        throw refusal;
+      } catch (IOException failure) {
+        checkInterrupt();
+        LOGGER.warn(
+            "{} cannot read its payload of round {}: {}", getSiteId(), round, failure.toString());
+        if (Files.notExists(file)) {
+          throw new RefusedException(
+              Reason.PAYLOAD_LOST, "the payload of round " + round + " is missing or corrupt");
+        }
+        if (failureCount == MAX_READ_FAILURE_COUNT) {
+          throw failure;
+        }
+        payloadVerified = false;
+      } finally {
+        delivering = false;
+      }
+      Thread.sleep(READ_RETRY_DELAY);
+    }
   }
 
   static void recordDelivery(

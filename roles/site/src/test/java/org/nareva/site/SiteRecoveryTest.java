@@ -114,6 +114,22 @@ class SiteRecoveryTest {
   }
 
   @Test
+  void deliversPaidReleaseOnceItsPayloadIsReadableAgain() throws Exception {
+    crashAtEvent(SiteEvent.Recorded.class);
+    Path payload = site.getPayloadPath(1);
+    Path original = Files.move(payload, site.dataDirectory.resolve("original"));
+    // A directory can be opened, but each read fails.
+    Files.createSymbolicLink(payload, site.dataDirectory);
+
+    site.startSite();
+    Thread.sleep(3000); // The duration of the fault.
+    Files.move(original, payload, StandardCopyOption.ATOMIC_MOVE);
+
+    site.awaitEvent(SiteEvent.Delivered.class);
+    assertOneReleaseDelivered();
+  }
+
+  @Test
   void downloadsCorruptModelAgain() throws Exception {
     crashAtEvent(SiteEvent.ModelDownloaded.class);
     try (var models = Files.list(site.dataDirectory.resolve("models"))) {

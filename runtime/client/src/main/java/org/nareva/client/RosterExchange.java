@@ -10,11 +10,14 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.nareva.config.CertifiedRoster;
 import org.nareva.config.ConfigException;
 import org.nareva.config.Identity;
 import org.nareva.config.Member;
@@ -112,6 +115,41 @@ public record RosterExchange(NodeConfig config, Duration timeout) {
       }
     } finally {
       threads.forEach(Thread::interrupt);
+    }
+  }
+
+  /** Returns the newest active roster of this node and of {@code servers}, and stores nothing. */
+  public Roster fetchActiveRoster(List<Member> servers) {
+    Roster newest = config.getRoster();
+    List<CompletableFuture<Optional<Roster>>> replies =
+        servers.stream()
+            .map(
+                server ->
+                    CompletableFuture.supplyAsync(
+                        () -> findLaterRoster(server), Thread::startVirtualThread))
+            .toList();
+    for (var reply : replies) {
+      Roster roster = reply.join().orElse(newest);
+      newest = roster.getVersion() > newest.getVersion() ? roster : newest;
+    }
+    return newest;
+  }
+
+  private Optional<Roster> findLaterRoster(Member server) {
+    RosterState state = config.getRosters().getState();
+    try {
+      return callServer(
+          server,
+          config.getRoster(),
+          (channel, _) ->
+              Optional.of(sendRosters(channel, state.getVersions()))
+                  .filter(RosterSet::hasActive)
+                  .map(reply -> state.parseRoster(reply.getActive()))
+                  .filter(CertifiedRoster::isCertified)
+                  .map(CertifiedRoster::roster));
+    } catch (RefusedException e) {
+      LOGGER.debug("cannot fetch the roster of {}", server.id(), e);
+      return Optional.empty();
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.peers.PeerMethod;
 import org.nareva.replication.peers.PeerNetwork;
@@ -33,6 +34,10 @@ public final class HealthProbes {
   public static final int COPY_SIZE = 1 << 20;
   private static final ByteBuffer COPY_CONTENT = ByteBuffer.allocateDirect(COPY_SIZE);
   private static final String FILE_NAME = "latency-probe";
+
+  /** More than a version has. A few free inodes would pass a probe of one file. */
+  private static final int CREATED_FILE_COUNT = 12;
+
   private static final long WRITE_FAILURE_VALIDITY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** The application's side. */
@@ -119,10 +124,30 @@ public final class HealthProbes {
         file.force(true);
       }
     }
+    createEmptyFiles();
     // A full disk still overwrites a byte. A file system without statistics has a total of 0.
     boolean isFull =
         path.toFile().getUsableSpace() < requiredSize && path.toFile().getTotalSpace() > 0;
     return !isFull && Files.readAllBytes(path).length > 0;
+  }
+
+  /** An overwrite needs no inode and no quota, but a version's files do. */
+  private synchronized void createEmptyFiles() throws IOException {
+    List<Path> files =
+        IntStream.range(0, CREATED_FILE_COUNT)
+            .mapToObj(index -> config.dataDirectory().resolve(FILE_NAME + "-" + index))
+            .toList();
+    try (var _ = work.startOperation(0)) {
+      try {
+        for (Path file : files) {
+          Files.write(file, new byte[0]);
+        }
+      } finally {
+        for (Path file : files) {
+          Files.deleteIfExists(file);
+        }
+      }
+    }
   }
 
   /** Sends {@link #COPY_SIZE} bytes to every peer, and returns whether a majority has them. */

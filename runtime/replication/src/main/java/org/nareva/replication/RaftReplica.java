@@ -16,6 +16,7 @@ import org.nareva.replication.consensus.EntryFormat;
 import org.nareva.replication.consensus.PayloadHooks;
 import org.nareva.replication.consensus.RaftNode;
 import org.nareva.replication.consensus.RaftSettings;
+import org.nareva.replication.consensus.StaleMarker;
 import org.nareva.replication.payloads.BlobStore;
 import org.nareva.replication.payloads.PayloadBacklog;
 import org.nareva.replication.payloads.PayloadMaintenance;
@@ -57,7 +58,7 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
     Deque<AutoCloseable> resources = new ArrayDeque<>();
     try {
       RaftReplica replica = new RaftReplica(config, application, resources);
-      replica.startServices();
+      replica.startServices(application);
       return replica;
     } catch (IOException | RuntimeException e) {
       closeAll(resources);
@@ -104,8 +105,11 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
             application::mayRecoverCommands);
   }
 
-  private void startServices() throws IOException {
+  private void startServices(ReplicatedState application) throws IOException {
     Map<PeerMethod, PeerNetwork.Handler> handlers = node.start();
+    if (application.mayRecoverCommands() && new StaleMarker(config.dataDirectory()).isPresent()) {
+      store.startQuarantine();
+    }
     var payloadService = new PayloadService(store);
     handlers.put(PeerMethod.LIST_PUSHES, _ -> barrier.listPushes());
     handlers.put(PeerMethod.GET_PAYLOAD_STATUS, payloadService::handleStatus);

@@ -97,6 +97,20 @@ class MajorityRestartTest {
     }
   }
 
+  @Test
+  void idleLeaderReplacesALostWatermark() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      cluster.awaitLeader().group.getWatermarks().awaitStored();
+      cluster.store.clear();
+      waitUntil(cluster.store::hasWatermark);
+
+      cluster.nodes.forEach(Node::stop);
+      cluster.nodes.get(0).start();
+      cluster.nodes.get(1).start();
+      assertThat(cluster.commit("later").state.getCommands()).contains("started");
+    }
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"NONE", "ACCEPTS_ENDED_TERM"})
   void isolatedLeaderConfirmsDroppedEntryOnlyWithPlantedBug(PlantedBug bug) throws Exception {

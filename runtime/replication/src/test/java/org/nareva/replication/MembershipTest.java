@@ -1,6 +1,7 @@
 package org.nareva.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.replication.TestCluster.assertRemainsTrue;
 import static org.nareva.replication.TestCluster.createContent;
 import static org.nareva.replication.TestCluster.waitUntil;
@@ -8,10 +9,13 @@ import static org.nareva.replication.TestCluster.waitUntil;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.replication.TestCluster.Node;
 import org.nareva.storage.BlobId;
+import org.opentest4j.MultipleFailuresError;
 
 class MembershipTest {
   /** Only a push or a change of the voters copies a payload. */
@@ -72,6 +76,43 @@ class MembershipTest {
 
       var _ = cluster.commitPayload(createContent(1, 1000));
       assertThat(cluster.awaitLeader().group.getVoters().ids()).hasSize(3);
+    }
+  }
+
+  /** The national tier needs the signatures of a majority of the listed replicas. */
+  @Test
+  void newReplicaReceivesTheLogWhileAVoterIsDown() throws Exception {
+    try (var cluster = TestCluster.start(directory, 3)) {
+      Node failed = cluster.getOthers(cluster.awaitLeader()).getFirst();
+      failed.stop();
+      List<Node> added = List.of(cluster.addNode(), cluster.addNode());
+      cluster.listReplicas(cluster.nodes);
+      for (Node node : added) {
+        node.start();
+      }
+
+      Node leader = cluster.commit("later");
+      waitUntil(
+          () ->
+              added.stream()
+                  .anyMatch(
+                      node -> node.group.isReady() && node.state.getCommands().contains("later")));
+      assertThat(leader.group.getVoters().ids()).hasSize(3);
+
+      failed.start();
+      cluster.awaitVoters(cluster.nodes);
+    }
+  }
+
+  @Test
+  void newReplicaJoinsWhileAnEarlierNewOneIsDown() throws Exception {
+    try (var cluster = TestCluster.start(directory, 3)) {
+      Node absent = cluster.addNode();
+      Node added = cluster.addNode();
+      cluster.listReplicas(cluster.nodes);
+      added.start();
+
+      cluster.awaitVoters(cluster.getOthers(absent));
     }
   }
 
@@ -137,6 +178,53 @@ class MembershipTest {
         node.awaitCommand("confirmed");
       }
       assertThat(cluster.store.lossEpochs).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a removed replica is cut off while it is still a voter",
+      withExceptions = MultipleFailuresError.class)
+  void shrinkingGroupOutlivesOneRemainingReplica() throws Exception {
+    try (var cluster = TestCluster.start(directory, 5)) {
+      List<Node> kept = cluster.nodes.subList(0, 3);
+      kept.getLast().stop();
+      cluster.listReplicas(kept);
+
+      boolean isCommitted =
+          Futures.startTask(() -> cluster.commit("later"))
+              .handle((_, failure) -> failure == null)
+              .completeOnTimeout(false, 15, TimeUnit.SECONDS)
+              .get();
+
+      assertSoftly(softly -> softly.assertThat(isCommitted).isTrue());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the old disks agree on the old voters, and ask no new replica",
+      withExceptions = MultipleFailuresError.class)
+  void allOldDisksFromBeforeTheGrowthLoseNoEntry() throws Exception {
+    try (var cluster = TestCluster.start(directory, 3)) {
+      List<Node> old = List.copyOf(cluster.nodes);
+      for (Node node : old) {
+        node.backUpDisk();
+      }
+      growToFive(cluster);
+      var _ = cluster.commit("confirmed");
+      cluster.nodes.forEach(Node::stop);
+      for (Node node : old) {
+        node.rollBackDisk();
+        node.listedIds = old.stream().map(each -> each.id).toList();
+      }
+      for (Node node : cluster.nodes) {
+        node.start();
+      }
+
+      List<String> commands = cluster.commit("later").state.getCommands();
+
+      assertSoftly(softly -> softly.assertThat(commands).contains("confirmed"));
     }
   }
 

@@ -40,6 +40,10 @@ final class TestWatermarkStore implements WatermarkStore {
     lossEpochs.add(epoch);
   }
 
+  synchronized boolean hasWatermark() {
+    return value.watermark() != null;
+  }
+
   synchronized void clear() {
     value = Register.EMPTY;
   }

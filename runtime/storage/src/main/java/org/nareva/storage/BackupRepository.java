@@ -33,7 +33,10 @@ public final class BackupRepository {
   /** Each copy is hashed once. */
   private final Set<Path> intactCopies = new HashSet<>();
 
+  /** Those that failed a read or a hash check, including those replaced since. */
   private final Set<Path> damagedCopies = new HashSet<>();
+
+  private final Set<BlobId> unreadableIds = new HashSet<>();
 
   private ProgressListener progress = ProgressListener.NONE;
   private String step = "";
@@ -137,7 +140,8 @@ public final class BackupRepository {
 
   /**
    * Keeps {@code keptCount} snapshots: {@code completeName} and the newest others. Also keeps
-   * {@code retainedNames}. Deletes the rest, and the objects that only they use.
+   * {@code retainedNames}. Deletes the rest, and the objects that only they use. A copy that has
+   * failed a read or a hash check stays, since that may be why no kept snapshot lists it.
    */
   public void pruneSnapshots(int keptCount, String completeName, Set<String> retainedNames)
       throws IOException {
@@ -156,12 +160,37 @@ public final class BackupRepository {
     }
     for (Path directory : List.of(objectDirectory, duplicateDirectory)) {
       for (String name : DurableFiles.listNames(directory)) {
-        if (!usedNames.contains(name)) {
+        if (!usedNames.contains(name) && !isFailedCopy(directory.resolve(name))) {
           Files.delete(directory.resolve(name));
           intactCopies.remove(directory.resolve(name));
         }
       }
     }
+  }
+
+  private boolean isFailedCopy(Path copy) {
+    return damagedCopies.contains(copy) && !intactCopies.contains(copy);
+  }
+
+  /** Returns the damaged or unreadable copies that no intact one has replaced. */
+  public List<Path> listFailedCopies() {
+    return damagedCopies.stream().filter(this::isFailedCopy).sorted().toList();
+  }
+
+  /** Returns the objects of which a read has failed, and no copy is known to be intact. */
+  public List<Path> listUnreadableObjects() {
+    return unreadableIds.stream()
+        .filter(id -> listCopies(id).stream().noneMatch(intactCopies::contains))
+        .map(this::getObjectPath)
+        .sorted()
+        .toList();
+  }
+
+  /** Returns the snapshot's file {@code path}, unless it has no intact copy of one. */
+  public Optional<byte[]> findContent(String name, String path) throws IOException {
+    Optional<Path> copy =
+        Optional.ofNullable(readSnapshot(name).get(path)).flatMap(this::findIntactCopy);
+    return copy.isEmpty() ? Optional.empty() : Optional.of(Files.readAllBytes(copy.get()));
   }
 
   /** Reads the snapshot's objects, repairs those with a second copy, and returns if it is whole. */
@@ -212,8 +241,15 @@ public final class BackupRepository {
   private void repairCopies(BlobId id) throws IOException {
     Optional<Path> source = findIntactCopy(id);
     for (Path copy : listCopies(id)) {
-      if (source.isPresent() && !isIntact(copy, id) && !copyFile(source.get(), copy).equals(id)) {
-        throw new IOException(source.get() + " changed while it was copied");
+      if (source.isPresent() && !isIntact(copy, id)) {
+        DurableFiles.write(
+            copy,
+            output -> {
+              if (!readFile(source.get(), output).equals(id)) {
+                throw new IOException(source.get() + " changed while it was copied");
+              }
+            });
+        intactCopies.add(copy);
       }
     }
   }
@@ -238,6 +274,7 @@ public final class BackupRepository {
       if (Files.notExists(copy)) {
         return false;
       }
+      unreadableIds.add(id);
     }
     damagedCopies.add(copy);
     return false;
@@ -249,7 +286,12 @@ public final class BackupRepository {
 
   Map<String, BlobId> readSnapshot(String name) throws IOException {
     Path file = snapshotDirectory.resolve(name);
-    String[] parts = new String(Files.readAllBytes(file), StandardCharsets.UTF_8).split("\n", 2);
+    String[] parts;
+    try {
+      parts = new String(Files.readAllBytes(file), StandardCharsets.UTF_8).split("\n", 2);
+    } catch (IOException e) {
+      throw new IOException("cannot read " + file + ": " + e, e);
+    }
     if (parts.length < 2 || !computeChecksum(parts[1]).equals(parts[0])) {
       throw new IOException(file + " is damaged; delete it");
     }

@@ -46,8 +46,10 @@ public final class ReplicaBackup {
    * The result of a replay.
    *
    * @param payloads those that the log retains, each with whether a replica must have it
+   * @param voterIds of its last configuration; empty if it has none
    */
-  public record Log(Map<BlobId, Boolean> payloads, ReplicaProgress progress) {}
+  public record Log(
+      Map<BlobId, Boolean> payloads, ReplicaProgress progress, Set<String> voterIds) {}
 
   /**
    * A snapshot's content.
@@ -67,7 +69,7 @@ public final class ReplicaBackup {
 
   private record FileStamp(Path file, long size, Instant modifiedAt) {}
 
-  private static final List<String> MUTABLE_PATHS = List.of("format", "roster", "raft");
+  private static final List<String> MUTABLE_PATHS = List.of("format", "roster", "readers", "raft");
 
   /** A file that is older than this cannot change without a new modification time. */
   private static final Duration TIMESTAMP_RESOLUTION = Duration.ofSeconds(3);
@@ -131,11 +133,21 @@ public final class ReplicaBackup {
     return progress == null ? readLog(files).progress : progress;
   }
 
-  /** Replays the log of every snapshot. */
-  public SnapshotRanking rankSnapshots() throws IOException {
+  /** Returns the voters of the snapshot's log; none if it cannot be replayed. */
+  public Set<String> readVoterIds(String snapshotName) throws IOException {
+    Map<String, BlobId> files = repository.readSnapshot(snapshotName);
+    try {
+      return readLog(files).voterIds;
+    } catch (IOException _) {
+      return Set.of(); // The extraction reports it.
+    }
+  }
+
+  /** Replays the log of each of the snapshots {@code names}. */
+  public SnapshotRanking rankSnapshots(List<String> names) {
     Map<String, ReplicaProgress> progressByName = new HashMap<>();
     Set<String> unreadableNames = new HashSet<>();
-    for (String name : repository.listSnapshots()) {
+    for (String name : names) {
       try {
         if (!isStale(name)) {
           progressByName.put(name, readProgress(repository.readSnapshot(name)));
@@ -177,9 +189,11 @@ public final class ReplicaBackup {
     return new Extraction(content.missingIds, replayFailure);
   }
 
-  /** Returns whether some snapshot has an intact copy of every file that is not a payload. */
-  public boolean hasIntactLog() throws IOException {
-    for (String name : repository.listSnapshots().reversed()) {
+  /**
+   * Returns whether one of {@code names} has an intact copy of every file that is not a payload.
+   */
+  public boolean hasIntactLog(List<String> names) {
+    for (String name : names.reversed()) {
       try {
         if (BackupRepository.selectMutableFiles(repository.readSnapshot(name)).values().stream()
             .allMatch(repository::hasObject)) {
@@ -251,7 +265,7 @@ public final class ReplicaBackup {
   private void awaitCatchUp(Duration timeout) throws IOException, InterruptedException {
     long endNanos = System.nanoTime() + timeout.toNanos();
     for (Path marker : format.listStaleMarkers().stream().map(dataDirectory::resolve).toList()) {
-      while (Files.exists(marker)) {
+      while (!Files.notExists(marker)) {
         if (System.nanoTime() - endNanos >= 0) {
           throw new IOException(
               marker

@@ -21,12 +21,10 @@ public record SnapshotRanking(
 
   /**
    * Returns the snapshots that pruning must keep. After a restore that lost records, the furthest
-   * one is not the one with the most versions.
-   *
-   * @param isNewestCurrent whether a leader has confirmed that the newest snapshot is current
+   * one is not the one with the most versions. An unreadable one may be either.
    */
-  public Set<String> selectRetained(boolean isNewestCurrent) {
-    Set<String> names = new HashSet<>(isNewestCurrent ? Set.of() : unreadableNames);
+  public Set<String> selectRetained() {
+    Set<String> names = new HashSet<>(unreadableNames);
     findFurthest().ifPresent(names::add);
     findMaximum(
             Comparator.comparingLong(ReplicaProgress::servedCount)

@@ -37,7 +37,8 @@ class ReplicaBackupTest {
           String index = Files.readString(dataDirectory.resolve("raft/log"));
           return new ReplicaBackup.Log(
               Map.of(BlobId.compute(("payload " + index).getBytes(UTF_8)), true),
-              new ReplicaProgress(0, 0, 0, 0, Long.parseLong(index)));
+              new ReplicaProgress(0, 0, 0, 0, Long.parseLong(index)),
+              Set.of());
         }
       };
 

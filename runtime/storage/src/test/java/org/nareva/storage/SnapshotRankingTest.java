@@ -18,7 +18,7 @@ class SnapshotRankingTest {
             Set.of());
 
     assertThat(ranking.findFurthest()).contains("3");
-    assertThat(ranking.selectRetained(/* isNewestCurrent= */ true)).containsOnly("3");
+    assertThat(ranking.selectRetained()).containsOnly("3");
   }
 
   @Test
@@ -31,14 +31,13 @@ class SnapshotRankingTest {
             Set.of());
 
     assertThat(ranking.findFurthest()).contains("2");
-    assertThat(ranking.selectRetained(/* isNewestCurrent= */ true)).containsOnly("1", "2");
+    assertThat(ranking.selectRetained()).containsOnly("1", "2");
   }
 
   @Test
-  void unreadableSnapshotIsRetainedUntilOneIsKnownToBeCurrent() {
+  void unreadableSnapshotIsRetained() {
     var ranking = new SnapshotRanking(Map.of("2", new ReplicaProgress(7, 1, 0, 1, 9)), Set.of("1"));
 
-    assertThat(ranking.selectRetained(/* isNewestCurrent= */ false)).containsOnly("1", "2");
-    assertThat(ranking.selectRetained(/* isNewestCurrent= */ true)).containsOnly("2");
+    assertThat(ranking.selectRetained()).containsOnly("1", "2");
   }
 }

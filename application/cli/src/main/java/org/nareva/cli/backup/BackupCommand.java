@@ -92,10 +92,17 @@ final class BackupCommand implements Callable<Integer> {
         var progress = ProgressBar.create(spec.commandLine().getErr())) {
       repository.setProgressListener(progress);
       Optional<ReplicaBackup> replica = BackupOptions.createReplicaBackup(config, repository);
+      List<String> foreignNames = SnapshotChecks.findForeignNames(config, repository);
+      if (!foreignNames.isEmpty()) {
+        throw new IOException(
+            ("snapshots %s are of another federation named %s, so nothing was saved or pruned."
+                    + " Move %s aside, or name a new directory")
+                .formatted(foreignNames, config.getRoster().getFederation(), options.directory));
+      }
       pruneExcess(repository, replica);
       Copy copy =
           replica.isPresent()
-              ? copyReplica(config, replica.get())
+              ? copyReplica(config, repository, replica.get())
               : new Copy(
                   new ReplicaBackup.Content(copyLedger(config, repository), List.of()),
                   false,
@@ -107,7 +114,7 @@ final class BackupCommand implements Callable<Integer> {
       if (!content.missingIds().isEmpty()) {
         throw new IOException(
             ("snapshot %s is incomplete, so nothing was pruned. %s has no intact copy of %s."
-                    + " Delete any damaged one, and try again once the replica has fetched them")
+                    + " Correct the permissions of any unreadable one, and try again once the replica has repaired the others")
                 .formatted(
                     name,
                     config.getDataDirectory(),
@@ -127,8 +134,7 @@ final class BackupCommand implements Callable<Integer> {
           files.size(),
           files.size() == 1 ? "file" : "files",
           files.values().stream().mapToLong(BlobId::size).sum());
-      repository.pruneSnapshots(
-          keptCount, name, selectRetained(repository, replica, copy.isConfirmed));
+      repository.pruneSnapshots(keptCount, name, selectRetained(repository, replica));
       if (replica.isPresent()) {
         repository.repairLogs();
       }
@@ -144,7 +150,7 @@ final class BackupCommand implements Callable<Integer> {
   }
 
   /** Repeats the copy while it is behind the group, since a follower can lag briefly. */
-  private Copy copyReplica(NodeConfig config, ReplicaBackup replica)
+  private Copy copyReplica(NodeConfig config, BackupRepository repository, ReplicaBackup replica)
       throws IOException, InterruptedException {
     Duration catchUpTimeout = Duration.ofSeconds(catchUpTimeoutSeconds);
     GroupProgress group = awaitCurrentReplica(config, catchUpTimeout);
@@ -155,7 +161,7 @@ final class BackupCommand implements Callable<Integer> {
       ReplicaProgress progress = replica.readProgress(content.files());
       Optional<String> lag = group.findLag(progress);
       if (lag.isEmpty() && !group.hasLeader()) {
-        SnapshotRanking ranking = replica.rankSnapshots();
+        SnapshotRanking ranking = replica.rankSnapshots(repository.listSnapshots());
         return new Copy(
             content,
             false,
@@ -211,10 +217,9 @@ final class BackupCommand implements Callable<Integer> {
   }
 
   private static Set<String> selectRetained(
-      BackupRepository repository, Optional<ReplicaBackup> replica, boolean isNewestCurrent)
-      throws IOException {
+      BackupRepository repository, Optional<ReplicaBackup> replica) throws IOException {
     return replica.isPresent()
-        ? replica.get().rankSnapshots().selectRetained(isNewestCurrent)
+        ? replica.get().rankSnapshots(repository.listSnapshots()).selectRetained()
         : LedgerCoverage.readSnapshots(repository).selectRetained();
   }
 
@@ -229,10 +234,7 @@ final class BackupCommand implements Callable<Integer> {
           && (replica.isPresent()
               ? replica.get().isComplete(names.getLast())
               : repository.verifySnapshot(names.getLast()))) {
-        repository.pruneSnapshots(
-            keptCount,
-            names.getLast(),
-            selectRetained(repository, replica, /* isNewestCurrent= */ false));
+        repository.pruneSnapshots(keptCount, names.getLast(), selectRetained(repository, replica));
       }
     } catch (IOException e) {
       spec.commandLine().getErr().println("Not pruning before the copy: " + e.getMessage());
@@ -259,9 +261,10 @@ final class BackupCommand implements Callable<Integer> {
         incompleteNames.add(name);
       }
     }
+    List<Path> failedCopies = repository.listFailedCopies();
     if (repository.countDamagedCopies() > 0 || !incompleteNames.isEmpty()) {
       throw new IOException(
-          "damaged copies: %d. The new snapshot is complete. %s; check the disk of %s"
+          "damaged copies: %d. The new snapshot is complete. %s; check the disk of %s%s"
               .formatted(
                   repository.countDamagedCopies(),
                   verify
@@ -271,7 +274,11 @@ final class BackupCommand implements Callable<Integer> {
                               ? ""
                               : ". To give one up, delete its file in snapshots/")
                       : "Add --verify to check the earlier ones",
-                  options.directory));
+                  options.directory,
+                  failedCopies.isEmpty()
+                      ? ""
+                      : ". These have no replacement, and are kept until you delete them: "
+                          + BackupOptions.describeFiles(failedCopies)));
     }
   }
 

@@ -3,6 +3,7 @@ package org.nareva.cli.backup;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.nareva.aggregator.group.StoredReplica;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.config.ConfigException;
@@ -52,9 +53,16 @@ final class BackupOptions {
   }
 
   static String describePayloads(List<BlobId> ids) {
-    List<String> names = ids.stream().map(BlobId::toFileName).sorted().limit(10).toList();
-    return "%d of its payloads: %s%s"
-        .formatted(ids.size(), String.join(", ", names), ids.size() > names.size() ? ", ..." : "");
+    return "%d of its payloads: %s"
+        .formatted(
+            ids.size(), describeFiles(ids.stream().map(BlobId::toFileName).sorted().toList()));
+  }
+
+  static String describeFiles(List<?> files) {
+    return files.stream()
+        .limit(10)
+        .map(Object::toString)
+        .collect(Collectors.joining(", ", "", files.size() > 10 ? ", ..." : ""));
   }
 
   static String getOwner(NodeConfig config) {

@@ -12,6 +12,7 @@ import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
 import org.nareva.replication.consensus.StaleMarker;
 import org.nareva.site.ledger.Ledger;
+import org.nareva.site.ledger.LedgerOwner;
 import org.nareva.storage.BackupRepository;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DirectoryLock;
@@ -52,19 +53,46 @@ final class RestoreCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "no such snapshot; " + options.directory + " has " + names);
     }
+    List<String> foreignNames = SnapshotChecks.findForeignNames(config, repository);
+    List<String> ownNames = names.stream().filter(each -> !foreignNames.contains(each)).toList();
+    if (ownNames.isEmpty() || (snapshotName != null && foreignNames.contains(snapshotName))) {
+      throw new IOException(
+          "snapshots %s are of another federation named %s, so nothing was restored"
+              .formatted(foreignNames, config.getRoster().getFederation()));
+    }
     Optional<ReplicaBackup> replica = BackupOptions.createReplicaBackup(config, repository);
-    String name = snapshotName == null ? selectSnapshot(repository, names, replica) : snapshotName;
+    String name =
+        snapshotName == null ? selectSnapshot(repository, ownNames, replica) : snapshotName;
+    if (replica.isPresent() && BackupOptions.hasPeers(config)) {
+      SnapshotChecks.requireElectable(config, name, replica.get().readVoterIds(name));
+    }
     Path data = config.getDataDirectory();
     // Only the national tier recovers its records, and with them the use of the payloads.
     boolean omitsLog =
-        config.getSelf().role() == Role.NATIONAL && !replica.orElseThrow().hasIntactLog();
+        config.getSelf().role() == Role.NATIONAL && !replica.orElseThrow().hasIntactLog(ownNames);
+    // The unreadable snapshot may be further than the selected one, or have the only log.
+    if (snapshotName == null && !repository.listUnreadableObjects().isEmpty()) {
+      throw new IOException(
+          ("cannot read %s, so nothing was restored. Correct the permissions or the disk, or name a"
+                  + " --snapshot of %s")
+              .formatted(
+                  BackupOptions.describeFiles(repository.listUnreadableObjects()), ownNames));
+    }
     Extraction extraction;
     try (var _ = DirectoryLock.acquire(data);
         var progress = ProgressBar.create(spec.commandLine().getErr())) {
       repository.setProgressListener(progress);
       DurableFiles.deleteRecursively(data.resolve(STAGING_NAME));
       requireNoData(config);
-      extraction = restoreFiles(repository, name, data, replica, omitsLog);
+      extraction = restoreFiles(config, repository, name, replica, omitsLog);
+    }
+    List<Path> unreadableFiles = repository.listUnreadableObjects();
+    if (!unreadableFiles.isEmpty()) {
+      spec.commandLine()
+          .getErr()
+          .printf(
+              "Cannot read %s. If you can correct that, empty %s and restore again.%n",
+              BackupOptions.describeFiles(unreadableFiles), data);
     }
     if (omitsLog) {
       throw new IOException(
@@ -88,7 +116,7 @@ final class RestoreCommand implements Callable<Integer> {
               .formatted(name, data, BackupOptions.describePayloads(missingIds)));
     }
     spec.commandLine().getOut().printf("Restored snapshot %s to %s. Start the node.%n", name, data);
-    return ExitCode.OK;
+    return unreadableFiles.isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
   /**
@@ -106,7 +134,7 @@ final class RestoreCommand implements Callable<Integer> {
     }
     for (String name : names.reversed()) {
       if (!replica.get().isStale(name)) {
-        SnapshotRanking ranking = replica.get().rankSnapshots();
+        SnapshotRanking ranking = replica.get().rankSnapshots(names);
         return ranking.unreadableNames().contains(name)
             ? name
             : ranking.findFurthest().orElse(name);
@@ -134,17 +162,19 @@ final class RestoreCommand implements Callable<Integer> {
   }
 
   private static Extraction restoreFiles(
+      NodeConfig config,
       BackupRepository repository,
       String name,
-      Path data,
       Optional<ReplicaBackup> replica,
       boolean omitsLog)
       throws IOException {
+    Path data = config.getDataDirectory();
     Path staging = data.resolve(STAGING_NAME);
     try {
       var extraction = new Extraction(List.of(), Optional.empty());
       if (replica.isEmpty()) {
         repository.extractSnapshot(name, staging);
+        LedgerOwner.requireOwnFiles(config, staging);
         Ledger.markRestored(staging);
       } else {
         if (omitsLog) {

@@ -61,7 +61,7 @@ class GroupResizeTest {
   }
 
   /** The command publishes nothing while a group is not ready, as during an election. */
-  private static void publishRoster(Consortium consortium, Path file) throws Exception {
+  static void publishRoster(Consortium consortium, Path file) throws Exception {
     CommandResult result =
         waitUntil(
             () ->

@@ -140,6 +140,27 @@ class IncompleteBackupTest {
     assertThat(runAudit()).contains("0 to 1 are verified").doesNotContain("lost");
   }
 
+  @Test
+  void fileThatNoRecoveredRecordNamesIsQuarantined() throws Exception {
+    Version version = trainVersion();
+    federation.stopNode(NATIONAL_ID);
+    Path data = getDataDirectory(NATIONAL_ID);
+    DurableFiles.deleteRecursively(data.resolve("raft"));
+    Files.delete(data.resolve("commit-index"));
+    byte[] content = {1, 2};
+    String name = BlobId.compute(content).toFileName();
+    Path unknownFile = Files.write(data.resolve("payloads").resolve(name), content);
+
+    federation.startNode(NATIONAL_ID);
+    assertThat(federation.getLatestVersion()).isEqualTo(version);
+    federation.stopNode(NATIONAL_ID);
+    federation.startNode(NATIONAL_ID);
+
+    waitUntil(() -> Files.notExists(unknownFile));
+    assertThat(data.resolve("quarantine").resolve(name)).hasBinaryContent(content);
+    waitUntil(() -> Files.notExists(data.resolve("quarantine/.pending")));
+  }
+
   /** Makes the roster's payload unreadable for one read, which repairs it. */
   private void failReadOfRoster(Path data) throws Exception {
     byte[] roster = federation.roster.toBytes().toByteArray();

@@ -18,7 +18,11 @@ public final class LedgerOwner {
 
   /** Verifies the files that exist, without writing. The site may be running. */
   public static void requireOwnFiles(NodeConfig site) throws IOException {
-    Path directory = site.getDataDirectory();
+    requireOwnFiles(site, site.getDataDirectory());
+  }
+
+  /** As {@link #requireOwnFiles(NodeConfig)}, for a copy of the files in {@code directory}. */
+  public static void requireOwnFiles(NodeConfig site, Path directory) throws IOException {
     Path file = directory.resolve(Ledger.FILE_NAME);
     if (!Files.notExists(file)) {
       LedgerContents contents = new LedgerLoader(file).loadContents();

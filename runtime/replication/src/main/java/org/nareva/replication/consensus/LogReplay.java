@@ -1,9 +1,12 @@
 package org.nareva.replication.consensus;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
+import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
@@ -50,6 +53,22 @@ public final class LogReplay {
     } catch (IllegalStateException e) {
       throw new IOException(e.getMessage(), e); // Ratis reports some damage by an assertion.
     }
+  }
+
+  /** Returns the voters of the last configuration in a log that {@link #replayLog} accepts. */
+  public static Set<String> readVoterIds(Path dataDirectory) throws IOException {
+    Path group = LogRecovery.listFiles(dataDirectory.resolve("raft"), "*-*").getFirst();
+    Path file = group.resolve("current/raft-meta.conf");
+    LogEntryProto last =
+        LogEntryProto.parseFrom(Files.notExists(file) ? new byte[0] : Files.readAllBytes(file));
+    for (LogSegmentPath segment : LogRecovery.listSegments(group)) {
+      for (LogEntryProto entry : SegmentContent.readFile(segment).entries()) {
+        last = entry.hasConfigurationEntry() && entry.getIndex() >= last.getIndex() ? entry : last;
+      }
+    }
+    return last.getConfigurationEntry().getPeersList().stream()
+        .map(peer -> peer.getId().toStringUtf8())
+        .collect(Collectors.toSet());
   }
 
   private static LastEntry restoreSnapshot(Path group, ReplicatedState state) throws IOException {

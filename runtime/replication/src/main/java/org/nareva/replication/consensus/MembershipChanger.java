@@ -36,6 +36,8 @@ public final class MembershipChanger {
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
+  private static final int MAX_LOGGED_CAUSE_COUNT = 16;
+
   private record CachedVoters(RaftConfiguration source, Voters voters) {}
 
   private final GroupConfig config;
@@ -49,7 +51,8 @@ public final class MembershipChanger {
   /** The voters of a step whose log entry may be appended at any moment. */
   private volatile @Nullable Voters pendingVoters;
 
-  private String lastWaitCause = "";
+  /** A lasting cause is logged once in each step. */
+  private final Set<String> loggedWaitCauses = new HashSet<>();
 
   MembershipChanger(
       GroupConfig config,
@@ -109,12 +112,33 @@ public final class MembershipChanger {
     }
   }
 
-  /** Removals come first, since a replica that is no longer listed cannot be reached. */
-  private static Optional<String> findChangedId(Set<String> current, List<String> listed) {
+  /**
+   * Removals come first, since a replica that is no longer listed cannot be reached. A new replica
+   * that is down does not delay another.
+   */
+  private Optional<String> findChangedId(Set<String> current, List<String> listed) {
     return current.stream()
         .filter(id -> !listed.contains(id))
         .findFirst()
-        .or(() -> listed.stream().filter(id -> !current.contains(id)).findFirst());
+        .or(
+            () ->
+                listed.stream()
+                    .filter(id -> !current.contains(id))
+                    .filter(this::hasSameRoster)
+                    .findFirst());
+  }
+
+  private boolean hasSameRoster(String peerId) {
+    try {
+      var _ =
+          network
+              .getPeer(peerId)
+              .call(PeerMethod.GET_LOG_POSITION, FenceProber.createRequest(config), CALL_TIMEOUT);
+      return true;
+    } catch (IOException e) {
+      logWait(e);
+      return false;
+    }
   }
 
   /** Returns whether it has added or removed a replica. */
@@ -132,15 +156,17 @@ public final class MembershipChanger {
     Set<String> next = new HashSet<>(current);
     boolean isAddition = !next.remove(changedId) && next.add(changedId);
     Voters joint = Voters.createJoint(config.selfId(), current, next);
-    // Each must list the same replicas, so that any one of them can update an old disk's roster.
-    callPeers(next, joint, PeerMethod.GET_LOG_POSITION);
+    if (!isAddition) {
+      callPeers(next, joint, PeerMethod.GET_LOG_POSITION); // A waiting removal appends no entry.
+    }
     // Old disks that restart by the watermark then know the voters to within this step.
     var _ = node.getCalls().commitStartEntry();
     node.getWatermarks().awaitStored();
     try {
       Future<RaftClientReply> change;
       if (isAddition) {
-        // Ratis sends the log to the new replica, which it counts only after admitReplica.
+        // Ratis sends the log to the new replica, which it counts only after admitReplica. So that
+        // replica can sign versions while the admission waits for a voter that is down.
         change = RatisRoles.startConfigurationChange(division, term, next);
         while (!change.isDone() && !tryAdmission(term, changedId, next, joint)) {
           Thread.sleep(RETRY_DELAY);
@@ -156,6 +182,7 @@ public final class MembershipChanger {
     } finally {
       pendingVoters = null;
     }
+    loggedWaitCauses.clear();
     LOGGER.info("{}: the group's voters are now {}", config.selfId(), new TreeSet<>(next));
     return true;
   }
@@ -180,6 +207,8 @@ public final class MembershipChanger {
    */
   private void spreadPayloads(Set<String> next, Voters joint)
       throws IOException, InterruptedException {
+    // Each must list the same replicas, so that any one of them can update an old disk's roster.
+    callPeers(next, joint, PeerMethod.GET_LOG_POSITION);
     payloads.fetchAllPayloads();
     callPeers(next, joint, PeerMethod.FETCH_ALL_PAYLOADS);
     pendingVoters = joint;
@@ -201,8 +230,10 @@ public final class MembershipChanger {
   }
 
   private void logWait(Exception cause) {
-    if (!cause.toString().equals(lastWaitCause)) {
-      lastWaitCause = cause.toString();
+    if (loggedWaitCauses.size() == MAX_LOGGED_CAUSE_COUNT) {
+      loggedWaitCauses.clear();
+    }
+    if (loggedWaitCauses.add(cause.toString())) {
       LOGGER.warn("{}: the change of voters is waiting: {}", config.selfId(), cause.getMessage());
     }
   }

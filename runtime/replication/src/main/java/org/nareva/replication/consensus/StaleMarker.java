@@ -28,6 +28,11 @@ public final class StaleMarker {
     }
   }
 
+  /** Returns false only if the file is known to be absent. */
+  public boolean isPresent() {
+    return !Files.notExists(file);
+  }
+
   void deleteMarker() throws IOException {
     if (Files.deleteIfExists(file)) {
       DurableFiles.syncDirectory(dataDirectory);

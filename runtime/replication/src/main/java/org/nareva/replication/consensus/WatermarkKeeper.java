@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
 final class WatermarkKeeper implements Watermarks {
   private static final Logger LOGGER = LoggerFactory.getLogger(WatermarkKeeper.class);
   private static final Duration STORE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration READ_INTERVAL = Duration.ofSeconds(3);
   private static final Duration CLAIM_INTERVAL = Duration.ofMillis(200);
 
   private final String selfId;
@@ -39,6 +40,9 @@ final class WatermarkKeeper implements Watermarks {
   private volatile long verifiedTerm;
 
   private volatile TermIndex storedEntry = TermIndex.INITIAL_VALUE;
+
+  /** When the store last showed that it has a watermark. */
+  private volatile long confirmedNanos = System.nanoTime();
 
   /** Valid for the life of this process. Only the thread of {@link #run} uses it. */
   private Register claim = Register.EMPTY;
@@ -65,6 +69,7 @@ final class WatermarkKeeper implements Watermarks {
       try {
         if (store != null && node.isLeader()) {
           awaitStored();
+          replaceLostWatermark();
         } else if (store != null && node.needsEpoch()) {
           restartWithMajority();
         }
@@ -76,6 +81,18 @@ final class WatermarkKeeper implements Watermarks {
         wakeUps.drainPermits();
       }
     }
+  }
+
+  /** The store can lose the watermark while this group is idle, and no commit would replace it. */
+  private void replaceLostWatermark() throws IOException, InterruptedException {
+    if (System.nanoTime() - confirmedNanos < READ_INTERVAL.toNanos()) {
+      return;
+    }
+    if (getStore().update(Register.EMPTY).watermark() == null) {
+      verifiedTerm = 0;
+      awaitStored();
+    }
+    confirmedNanos = System.nanoTime();
   }
 
   /** The claim fences the absent replicas, so the watermark that it returns is final for them. */
@@ -129,6 +146,7 @@ final class WatermarkKeeper implements Watermarks {
       throw endTerm(term, reply);
     }
     storedEntry = applied;
+    confirmedNanos = System.nanoTime();
   }
 
   /** Reserves {@code term} at the store, so that no earlier leader's watermark arrives later. */

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.nareva.replication.PayloadArchive;
@@ -63,6 +64,11 @@ public final class BlobStore {
 
   /** Whether a file without a slot may be outside the archive. */
   final AtomicBoolean needsSweep = new AtomicBoolean();
+
+  /** While this file exists, an unused payload that {@link #isInitial} is quarantined. */
+  private final Path lostLogMarker;
+
+  private volatile boolean hasLostLog;
 
   /** A payload and its protection. The fields are guarded by the slot's monitor. */
   private static final class Slot {
@@ -135,6 +141,8 @@ public final class BlobStore {
     uploadDirectory = dataDirectory.resolve("uploads");
     quarantineDirectory = dataDirectory.resolve("quarantine");
     DurableFiles.createDirectories(quarantineDirectory);
+    lostLogMarker = quarantineDirectory.resolve(".pending");
+    hasLostLog = !Files.notExists(lostLogMarker);
     spares = new SpareFiles(uploadDirectory);
     this.writeFailureHandler = writeFailureHandler;
     for (Path directory : List.of(payloadDirectory, uploadDirectory)) {
@@ -193,6 +201,25 @@ public final class BlobStore {
   /** Returns whether the files from before the start are still kept. */
   boolean hasStartLease() {
     return System.nanoTime() - startNanos < TRANSFER_LEASE.toNanos();
+  }
+
+  /**
+   * Reports that this disk's log may lack the commands that name its payloads. If the state never
+   * learns of those, the payloads are still the last copies, so they are quarantined, not deleted.
+   */
+  public void startQuarantine() throws IOException {
+    if (!hasLostLog && !visitPayloads(_ -> false)) {
+      DurableFiles.write(lostLogMarker, new byte[0]);
+      hasLostLog = true;
+    }
+  }
+
+  /** Ends {@link #startQuarantine} if each initial payload is quarantined or {@code isUsed}. */
+  void endQuarantine(Predicate<BlobId> isUsed) throws IOException {
+    if (hasLostLog && visitPayloads(id -> isUsed.test(id) || (slots.containsKey(id) && !isInitial(id)))) {
+      Files.deleteIfExists(lostLogMarker);
+      hasLostLog = false;
+    }
   }
 
   Pin acquirePin(BlobId id) {
@@ -369,6 +396,9 @@ public final class BlobStore {
     if (slot != null) {
       synchronized (slot) {
         if (slot.isIdleSince(sinceNanos)) {
+          if (hasLostLog && isInitial(id)) {
+            slot.blob.quarantineFile();
+          }
           slot.blob.recycleFiles();
           slot.removed = true;
           slots.remove(id);

@@ -161,6 +161,10 @@ public final class PayloadMaintenance {
   /** A push that starts after the barrier pins its payload after {@code startNanos}. */
   private void deleteUnused() throws IOException {
     long startNanos = System.nanoTime();
+    if (!keepsInitialPayloads.getAsBoolean()) {
+      Set<BlobId> inUse = backlog.refreshUsage().inUse();
+      store.endQuarantine(id -> inUse.contains(id) || backlog.archive.contains(id));
+    }
     if (findUnused(startNanos).isEmpty()) {
       return;
     }
