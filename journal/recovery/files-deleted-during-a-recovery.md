@@ -13,6 +13,6 @@ At first any failed read or write ended that protection, so that a full disk cou
 
 **Cost.** The last round's summaries stay on the disk until the recovery ends. A national replica that starts with a full disk may need its operator to free space.
 
-**What remains.** A version whose record no answering region has is unknown to the group, and its files are deleted after the recovery.
+**What remains.** A version whose record no answering region has is unknown to the group, and its files are [quarantined](../replication/failed-read-taken-for-loss.md) after the recovery.
 
 **Test.** `IncompleteBackupTest.filesAheadOfTheLogAreKeptUntilTheRecoveryEnds`.

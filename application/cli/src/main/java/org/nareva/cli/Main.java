@@ -1,5 +1,6 @@
 package org.nareva.cli;
 
+import com.google.common.base.Throwables;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -144,7 +145,10 @@ public final class Main {
             || cause instanceof AccessDeniedException
             || cause instanceof InvalidRecordsException
             || cause instanceof InvalidTensorFileException;
-    return isBadInput ? ExitCode.USAGE : ExitCode.SOFTWARE;
+    // A service manager does not restart a node after ExitCode.USAGE.
+    boolean isReadFailure =
+        Throwables.getCausalChain(cause).stream().anyMatch(UncheckedIOException.class::isInstance);
+    return isBadInput && !isReadFailure ? ExitCode.USAGE : ExitCode.SOFTWARE;
   }
 
   private static void printError(CommandLine command, String message) {

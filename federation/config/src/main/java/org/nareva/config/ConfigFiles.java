@@ -2,6 +2,7 @@ package org.nareva.config;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
@@ -30,7 +31,10 @@ final class ConfigFiles {
     } catch (AccessDeniedException e) {
       throw new ConfigException(file + ": permission denied", e);
     } catch (IOException e) {
-      throw new ConfigException(file + ": " + e.getMessage(), e);
+      // The cause marks a failure of the disk, which may end by itself, unlike a wrong path.
+      boolean isWrongPath = Files.isDirectory(file) || Files.isRegularFile(file.resolveSibling(""));
+      throw new ConfigException(
+          file + ": " + e.getMessage(), isWrongPath ? e : new UncheckedIOException(e));
     }
   }
 

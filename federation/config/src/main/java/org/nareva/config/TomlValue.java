@@ -22,6 +22,11 @@ record TomlValue(Path file, String key, JsonNode node) {
     LocatedException(String key, String message) {
       super(key.isEmpty() ? message : key + ": " + message);
     }
+
+    LocatedException(String key, IllegalArgumentException cause) {
+      this(key, String.valueOf(cause.getMessage()));
+      initCause(cause);
+    }
   }
 
   String asString() {
@@ -125,7 +130,7 @@ record TomlValue(Path file, String key, JsonNode node) {
           "unknown key; expected one of " + e.getKnownPropertyIds());
     } catch (JacksonException e) {
       if (e.getCause() instanceof IllegalArgumentException cause) {
-        throw new LocatedException(key, String.valueOf(cause.getMessage()));
+        throw new LocatedException(key, cause);
       }
       String property = e.getPath().isEmpty() ? "" : "." + e.getPath().getFirst().getPropertyName();
       throw new LocatedException(key + property, e.getOriginalMessage());
@@ -140,7 +145,7 @@ record TomlValue(Path file, String key, JsonNode node) {
     try {
       return action.get();
     } catch (IllegalArgumentException e) {
-      throw new LocatedException(key, String.valueOf(e.getMessage()));
+      throw new LocatedException(key, e);
     }
   }
 

@@ -126,6 +126,21 @@ class ReplicaBackupTest {
   }
 
   @Test
+  void pruningKeepsAnObjectThatTheNewSnapshotOmitsAsUnreadable() throws Exception {
+    saveSnapshot("1");
+    Files.delete(data.resolve("payloads").resolve(getPayloadName(0)));
+    Files.delete(getObject(0));
+    Files.createSymbolicLink(getObject(0), restored); // Each read of a directory fails.
+    Map<String, BlobId> files = copyFiles().files();
+    repository.writeSnapshot("2", files);
+
+    repository.pruneSnapshots(1, "2", Set.of());
+
+    assertThat(getObject(0)).isSymbolicLink();
+    assertThat(repository.listFailedCopies()).containsExactly(getObject(0));
+  }
+
+  @Test
   void staleReplicaIsRefused() throws Exception {
     Files.createFile(data.resolve("stale"));
 

@@ -167,6 +167,30 @@ enum FileFaultScenario {
     }
   },
 
+  /** Status 2 would keep a service manager from restarting the node once the error has ended. */
+  EXIT_STATUS {
+    @Override
+    void runScenario(Path directory) throws Exception {
+      try (var federation = new InProcessFederation(directory, List.of(8), 1, 1)) {
+        federation
+            .directory
+            .loadNode(NATIONAL_ID)
+            .getRosters()
+            .storeFirstRoster(DurableFiles::write);
+      }
+      Path node = getData(directory, NATIONAL_ID).resolveSibling("");
+      for (String name : List.of("node.toml", "../../roster", "signing.key", "data/roster")) {
+        List<Path> files = List.of(node.resolve(name));
+        FileFault.READ_EIO.injectInto(files);
+        CommandResult result = runCommand("backup", node, directory.resolve("backups"));
+        FileFault.removeFrom(files);
+
+        assertThat(result.status()).as("%s", result).isOne();
+        assertThat(result.err()).contains("Input/output error");
+      }
+    }
+  },
+
   /** A region whose disk can create no file checks no site in, so that none pays. */
   NO_FREE_INODE {
     @Override

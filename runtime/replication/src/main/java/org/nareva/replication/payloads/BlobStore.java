@@ -216,7 +216,8 @@ public final class BlobStore {
 
   /** Ends {@link #startQuarantine} if each initial payload is quarantined or {@code isUsed}. */
   void endQuarantine(Predicate<BlobId> isUsed) throws IOException {
-    if (hasLostLog && visitPayloads(id -> isUsed.test(id) || (slots.containsKey(id) && !isInitial(id)))) {
+    if (hasLostLog
+        && visitPayloads(id -> isUsed.test(id) || (slots.containsKey(id) && !isInitial(id)))) {
       Files.deleteIfExists(lostLogMarker);
       hasLostLog = false;
     }
