@@ -16,7 +16,7 @@
 | Judge a renamed export as the command does | One patient's stray quote would decide a visible decline. |
 | Fail the command if any task rejects the export | An operator's mistyped task would block a withdrawal. |
 
-**A restored site.** Its backup and its old export can both predate a withdrawal, so it waits for the command. It knows from a ledger without a snapshot, or from `last-import` beside `node.toml`, whose number exceeds that of a lost or rolled-back data directory. Neither helps if the ledger is lost and the node's directory is read-only or was restored to a state before any command.
+**A restored site.** Its backup and its old export can both predate a withdrawal, so it waits for the command. It knows from a ledger without a snapshot or a model cache, or from `last-import` beside `node.toml`, whose number exceeds that of a lost or rolled-back data directory. Neither helps if the ledger is lost and the node's directory is read-only or was restored to a state before any command.
 
 **Cost.** The data directory holds one copy of the whole export, with the columns that no task reads. A task's snapshot is derived again at each start. A site pays for a task for which it has no valid row, until the hospital runs the command or removes the rule. A new path in `node.toml` needs the command.
 

@@ -43,7 +43,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Weights that have a delta are computed from the held ones, if that takes fewer bytes.
  */
-final class ModelCache {
+public final class ModelCache {
+  /** In the data directory, from the first start of a site. No backup has it. */
+  public static final String DIRECTORY_NAME = "models";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ModelCache.class);
   private static final int MAX_DOWNLOAD_COUNT = 3;
 
@@ -70,7 +73,7 @@ final class ModelCache {
   private long failedModelSize;
 
   ModelCache(Path dataDirectory) throws IOException {
-    directory = Files.createDirectories(dataDirectory.resolve("models"));
+    directory = Files.createDirectories(dataDirectory.resolve(DIRECTORY_NAME));
   }
 
   /** A region has a version's training model at hand, and fetches other files as for readers. */

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import org.nareva.config.FileStamp;
 import org.nareva.config.NodeConfig;
 import org.nareva.records.InvalidRecordsException;
+import org.nareva.records.Snapshot;
 import org.nareva.storage.DurableFiles;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
@@ -26,6 +27,10 @@ record Origin(
 
   private static final String FILE_NAME = "origin.json";
   private static final String FORMAT_5_FILE_NAME = "source-stamp.json";
+
+  /** Marks an origin of format 5, whose {@code source} is what the import read. */
+  private static final long FORMAT_5_WRITE_MILLIS = -1;
+
   private static final JsonMapper JSON = new JsonMapper();
 
   /** {@code directory} is a snapshot's or a stored export's. */
@@ -35,10 +40,10 @@ record Origin(
         byte[] bytes = Files.readAllBytes(directory.resolve(FORMAT_5_FILE_NAME));
         return new Origin(
             String.valueOf(directory.getFileName()),
-            "",
+            Snapshot.read(directory).manifest().source(),
             JSON.readValue(bytes, SourceStamp.class),
             "",
-            0);
+            FORMAT_5_WRITE_MILLIS);
       }
       return JSON.readValue(Files.readAllBytes(directory.resolve(FILE_NAME)), Origin.class);
     } catch (JacksonException _) {
@@ -61,12 +66,14 @@ record Origin(
    * was written before the imported one, such as a restored copy, may hold withdrawn patients.
    */
   boolean isReplacedBy(Path path, SourceStamp newStamp) throws IOException {
-    // Format 5 recorded only the real path.
-    boolean isSamePath =
-        source.isEmpty()
-            ? stamp.realPath().equals(newStamp.realPath())
-            : Path.of(source).normalize().equals(path.toAbsolutePath().normalize());
-    return isSamePath
+    Path recorded = Path.of(source).normalize();
+    // Format 5 followed a changed setting, which is safe unless it had imported another source.
+    boolean isSameExport =
+        recorded.equals(path.toAbsolutePath().normalize())
+            || (writeMillis == FORMAT_5_WRITE_MILLIS
+                && (stamp.realPath().equals(newStamp.realPath())
+                    || stamp.realPath().equals(recorded.toString())));
+    return isSameExport
         && newStamp.replacesAtomically(stamp)
         && Files.getLastModifiedTime(path).toMillis() >= writeMillis;
   }

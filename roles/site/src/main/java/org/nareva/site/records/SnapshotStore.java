@@ -13,6 +13,7 @@ import org.nareva.records.InvalidRecordsException;
 import org.nareva.records.ReadMode;
 import org.nareva.records.RecordsInput;
 import org.nareva.records.Snapshot;
+import org.nareva.site.ModelCache;
 import org.nareva.site.ledger.Ledger;
 import org.nareva.storage.DurableFiles;
 
@@ -239,11 +240,16 @@ public class SnapshotStore {
     }
   }
 
-  /** Judges the export as the command does. A site that has a ledger has been started before. */
+  /**
+   * Judges the export as the command does. A ledger without a model cache has been restored. With
+   * one, the site had synthetic records, or ran a release that kept no snapshot.
+   */
   private void runFirstImport(Path directory) throws IOException {
-    if (!Files.notExists(config.getDataDirectory().resolve(Ledger.FILE_NAME))) {
+    Path data = config.getDataDirectory();
+    if (!Files.notExists(data.resolve(Ledger.FILE_NAME))
+        && !Files.exists(data.resolve(ModelCache.DIRECTORY_NAME))) {
       throw new ImportRequiredException(
-          "the site has a ledger but no snapshot, as after a restore, and %s may hold patients who have been withdrawn since"
+          "the site's ledger was restored without its snapshot, and %s may hold patients who have been withdrawn since"
               .formatted(getSource()));
     }
     var _ =
