@@ -137,7 +137,7 @@ public final class NodeConfig {
    */
   public NodeConfig selectTask(Task task) {
     return selectTask(
-        task, base.policy == null ? null : base.policy.findTaskRule(task.getId()).orElse(null));
+        task, base.policy == null ? null : base.policy.findTaskRule(task).orElse(null));
   }
 
   public NodeConfig selectFirstTask() {

@@ -60,6 +60,18 @@ public record SitePolicy(
         .max(Comparator.comparingInt(rule -> rule.scoreMatch(taskId)));
   }
 
+  /**
+   * As {@link #findTaskRule(String)}. An evaluation reads the export of the task that it concerns,
+   * unless its own rule names one.
+   */
+  public Optional<TaskRule> findTaskRule(Task task) {
+    Optional<TaskRule> evaluated =
+        task.getKind() == TaskKind.EVALUATION
+            ? task.getParameters().path("records_task").stringValueOpt().flatMap(this::findTaskRule)
+            : Optional.empty();
+    return findTaskRule(task.getId()).map(rule -> evaluated.map(rule::inheritExport).orElse(rule));
+  }
+
   /** Returns the limits of a task under {@code rule}, which may spend its share in one release. */
   SitePolicy applyRule(TaskRule rule) {
     return new SitePolicy(

@@ -79,6 +79,22 @@ public record TaskRule(
         : -1;
   }
 
+  /** Returns this rule with the export of {@code other}, and only the columns that both permit. */
+  TaskRule inheritExport(TaskRule other) {
+    if (csv != null || other.csv == null) {
+      return this;
+    }
+    List<String> permitted = other.columns == null ? columns : other.columns;
+    if (columns != null && other.columns != null) {
+      List<String> own = columns;
+      permitted =
+          other.columns.stream()
+              .filter(name -> RecordSchema.findUnlistedColumn(List.of(name), own).isEmpty())
+              .toList();
+    }
+    return new TaskRule(pattern, share, permitted, other.csv, trainer);
+  }
+
   /** Returns a column that {@code task} reads and this rule does not list. */
   public Optional<String> findUnlistedColumn(Roster task) {
     RecordSchema schema = task.getSettings().records();

@@ -64,7 +64,7 @@ final class JoinedTask implements AutoCloseable {
 
   /** Returns whether the policy still has the rule under which the site joined. */
   boolean hasRule() {
-    return first.policyMonitor().findTaskRule(task.getId()).equals(Optional.of(rule));
+    return first.policyMonitor().findTaskRule(task).equals(Optional.of(rule));
   }
 
   SiteContext getContext() {

@@ -6,6 +6,7 @@ import org.nareva.config.ConfigException;
 import org.nareva.config.FileStamp;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.SitePolicy;
+import org.nareva.config.Task;
 import org.nareva.config.TaskRule;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,9 +29,9 @@ final class PolicyMonitor {
   }
 
   /** Returns the file's rule for a task, which applies with no restart. */
-  synchronized Optional<TaskRule> findTaskRule(String taskId) {
+  synchronized Optional<TaskRule> findTaskRule(Task task) {
     var _ = isPolicyPermitted();
-    return currentPolicy.findTaskRule(taskId);
+    return currentPolicy.findTaskRule(task);
   }
 
   /** Returns whether the file still permits every release that the running site would make. */

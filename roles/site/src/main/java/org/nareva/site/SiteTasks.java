@@ -83,7 +83,7 @@ final class SiteTasks implements AutoCloseable {
   synchronized void leaveRefusedTasks() throws IOException {
     for (JoinedTask joined : List.copyOf(tasksById.values())) {
       Task task = joined.getTask();
-      if (first.policyMonitor().findTaskRule(task.getId()).isEmpty() || !isAuthorized(task)) {
+      if (first.policyMonitor().findTaskRule(task).isEmpty() || !isAuthorized(task)) {
         leaveTask(task.getId());
         TaskDirectories.deleteSnapshot(first.config(), task.getId());
       }
@@ -144,7 +144,7 @@ final class SiteTasks implements AutoCloseable {
     TaskRule rule =
         first
             .policyMonitor()
-            .findTaskRule(id)
+            .findTaskRule(roster.findTask().orElseThrow())
             .orElseThrow(() -> new ConfigException("policy.toml has no table [tasks." + id + "]"));
     rule.findUnlistedColumn(roster)
         .ifPresent(

@@ -21,6 +21,7 @@ import org.nareva.config.InitialModel;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.PrivacyUnit;
 import org.nareva.config.Settings;
+import org.nareva.config.Task;
 import org.nareva.config.TaskKind;
 import org.nareva.model.evaluation.PrivateEvaluation;
 import org.nareva.model.heldout.EvaluationRequest;
@@ -127,7 +128,7 @@ public final class EvaluationCommand implements Callable<Integer> {
                 .formatted(candidateName, baselineName));
       }
       var evaluation = new EvaluationSettings(selectFraction(candidates), valuesByColumn);
-      EvaluationRequest request = createRequest(candidates, records, evaluation);
+      EvaluationRequest request = createRequest(config, candidates, records, evaluation);
       RecordSchema evaluated = selectColumns(records, request, evaluation);
       InitialModel bundle = writeBundle(candidates, directory.resolve("bundle"));
       return new OneRoundTask(spec, options, oneRound)
@@ -181,7 +182,10 @@ public final class EvaluationCommand implements Callable<Integer> {
   }
 
   private EvaluationRequest createRequest(
-      List<Candidate> candidates, RecordSchema records, EvaluationSettings evaluation)
+      NodeConfig config,
+      List<Candidate> candidates,
+      RecordSchema records,
+      EvaluationSettings evaluation)
       throws IOException {
     double rate = DEFAULT_OUTCOME_RATE;
     double limit = DEFAULT_RECORD_LIMIT;
@@ -213,7 +217,8 @@ public final class EvaluationCommand implements Callable<Integer> {
         Objects.requireNonNullElse(recordLimit, limit),
         Objects.requireNonNullElse(expectedRate, rate),
         Objects.requireNonNullElse(expectedRecordCount, recordCount),
-        usesAllRecords);
+        usesAllRecords,
+        config.getRoster().findTask().map(Task::getId).orElse(null));
   }
 
   private static RecordSchema selectColumns(

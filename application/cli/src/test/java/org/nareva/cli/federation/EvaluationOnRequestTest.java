@@ -35,6 +35,37 @@ class EvaluationOnRequestTest {
   @TempDir Path directory;
 
   @Test
+  void readsTheExportOfTheEvaluatedTask() throws Exception {
+    try (var federation = new TaskFederation(directory, "patient", List.of(8), 1)) {
+      TaskFederation.joinTask(federation.path, "evaluation-*", "--share", 0.5);
+      Path export =
+          Files.write(
+              directory.resolve("icu.csv"), Files.readAllLines(federation.csv).subList(0, 701));
+      for (int index = 0; index < 8; index++) {
+        Files.writeString(
+            federation.nodes.directory.loadNode("region-0-site-" + index).getPolicyFile(),
+            "\n[tasks.icu]\nshare = 0.1\ncsv = '" + export + "'\n",
+            StandardOpenOption.APPEND);
+      }
+      federation.requireSuccess(
+          "task", "add", federation.writeTask("icu", 2, TaskFederation.READMISSION));
+      RecordSchema schema =
+          federation.nodes.directory.loadNode(SITE_ID).getRoster().getSettings().records();
+      Path file = writeWardModel(schema, ModelDescription.Privacy.PUBLIC, 1);
+
+      JsonNode result =
+          requireResult(federation, file, "--task", "icu", "--share", 0.5, "--record-limit", 1);
+
+      long heldOutCount =
+          IntStream.range(0, 700)
+              .filter(id -> EvaluationSettings.DEFAULT.isHeldOut("" + id))
+              .count();
+      assertThat(findEstimate(result, "records", "all").asDouble())
+          .isCloseTo(8.0 * heldOutCount, within(50.0));
+    }
+  }
+
+  @Test
   void comparesAFileWithAVersionAndBlocksItsApproval() throws Exception {
     try (var federation = new TaskFederation(directory, "patient", List.of(8), 1)) {
       TaskFederation.joinTask(federation.path, "evaluation-*", "--share", 0.5);

@@ -1,5 +1,6 @@
 package org.nareva.model.heldout;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nareva.records.RecordSchema;
@@ -17,13 +18,15 @@ import tools.jackson.databind.json.JsonMapper;
  * @param outcomeRate as in {@link ScoreLayout}
  * @param expectedRecordCount of all sites' held-out records, for the forecast only; 0 if unknown
  * @param includesTrainingPatients whether a model may have been trained on evaluated patients
+ * @param recordsTask the id of the task whose export the sites read; null for the first task
  */
 public record EvaluationRequest(
     List<Model> models,
     double recordLimit,
     double outcomeRate,
     long expectedRecordCount,
-    boolean includesTrainingPatients) {
+    boolean includesTrainingPatients,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String recordsTask) {
   /** Of the record limit, for each further record of the average record's patient. */
   static final double LIMIT_PER_RECORD = 1.5;
 
