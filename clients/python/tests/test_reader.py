@@ -326,6 +326,19 @@ def test_a_fork_cannot_be_linked_with_records_of_the_seen_history(
     assert reader.get_highest_seen() == 2
 
 
+def test_rejected_fork_leaves_no_task_version(replica: FakeReplica, state_file: Path) -> None:
+    reader = nareva.ModelReader(replica.url, state_file)
+    replica.publish_versions(2)
+    reader.get_latest_version()
+    replica.publish_versions(3, task_by_number=dict.fromkeys([1, 2], "query"))
+    with pytest.raises(nareva.ForkError):
+        reader.get_latest_version()
+
+    replica.publish_versions(3)
+
+    assert (reader.get_latest_version().number, reader.get_highest_seen()) == (3, 3)
+
+
 def test_reports_a_fork_that_is_shorter(replica: FakeReplica, state_file: Path) -> None:
     reader = nareva.ModelReader(replica.url, state_file)
     reader.get_latest_version()

@@ -59,11 +59,6 @@ class SeenVersions:
         with self._open_transaction() as database:
             return database.execute("SELECT 1 FROM task_versions").fetchone() is not None
 
-    def record_task_version(self, number: int, version: int) -> None:
-        """Commit the task's own number of record number, before record_chain stores that record."""
-        with self._open_transaction() as database:
-            database.execute("INSERT OR IGNORE INTO task_versions VALUES (?, ?)", (number, version))
-
     def get_highest(self) -> int | None:
         with self._open_transaction() as database:
             return _select_highest(database)
@@ -98,8 +93,12 @@ class SeenVersions:
         with self._open_transaction() as database:
             return _select_neighbor(database, number)
 
-    def record_chain(self, number: int, hashes: Mapping[int, str], *, is_latest: bool) -> bool:
+    def record_chain(
+        self, number: int, task_version: int | None, hashes: Mapping[int, str], *, is_latest: bool
+    ) -> bool:
         """Durably commit hashes, a chain that includes version number and its neighbor.
+
+        task_version is the task's own number of that record, or None in a chain with one task.
 
         Return False if another reader has stored a neighbor that hashes lacks or, with is_latest, a
         higher version. That result, or ConflictError, changes nothing.
@@ -115,6 +114,10 @@ class SeenVersions:
                 if database.execute(query, row).fetchone():
                     raise ConflictError(f"version {row[0]} had another hash before")
             database.executemany("INSERT OR IGNORE INTO versions VALUES (?, ?)", hashes.items())
+            # Release 0.5.0 can have stored the row of a rejected fork.
+            database.execute("DELETE FROM task_versions WHERE number = ?", (number,))
+            if task_version is not None:
+                database.execute("INSERT INTO task_versions VALUES (?, ?)", (number, task_version))
             return True
 
     @contextmanager

@@ -155,6 +155,8 @@ class ModelReader:
     def load_result(self) -> dict[str, Any]:
         """Return the result of this reader's task, which is a query or an evaluation."""
         version = self.get_latest_version()
+        if version.number == 0:
+            raise VersionNotFoundError(f"task {self._task} has no result")
         if version.number > 1:
             # Version 1 has the result. A national recovery can add a copy of version 0.
             version = self.get_version(1)
@@ -330,23 +332,26 @@ class ModelReader:
     def _try_record_version(self, endpoint: str, version: Version, *, is_latest: bool) -> bool:
         """Link version to state_file's chain. Return False if another reader changed it first."""
         own = version.record_number
-        if "record" in version.description:
-            self._seen.record_task_version(own, version.number)
+        task_version = version.number if "record" in version.description else None
+        prefix = (
+            "models" if task_version is None and not self._seen.has_other_tasks() else "records"
+        )
         hashes = {own: version.hash}
         if own > 0:
             hashes[own - 1] = version.previous_hash
         number, seen_hash = self._seen.find_neighbor(own) or (own, "")
         if number < own:
-            hashes |= self._fetch_chain(endpoint, number, own - 1, version.previous_hash)
+            hashes |= self._fetch_chain(endpoint, prefix, number, own - 1, version.previous_hash)
         elif number > own and not is_latest:
-            hashes = self._fetch_chain(endpoint, own, number, seen_hash)
+            hashes = self._fetch_chain(endpoint, prefix, own, number, seen_hash)
             if hashes[own] != version.hash:
                 raise ConflictError(f"version {own} does not precede version {number}")
-        return self._seen.record_chain(own, hashes, is_latest=is_latest)
+        return self._seen.record_chain(own, task_version, hashes, is_latest=is_latest)
 
-    def _fetch_chain(self, endpoint: str, first: int, last: int, last_hash: str) -> dict[int, str]:
+    def _fetch_chain(
+        self, endpoint: str, prefix: str, first: int, last: int, last_hash: str
+    ) -> dict[int, str]:
         """Return the hashes of records first to last, which last_hash authenticates."""
-        prefix = "records" if self._seen.has_other_tasks() else "models"
         hashes = {last: last_hash}
         number = last
         while number > first:
