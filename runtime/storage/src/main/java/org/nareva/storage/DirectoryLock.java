@@ -2,6 +2,7 @@ package org.nareva.storage;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Set;
@@ -24,13 +25,18 @@ public final class DirectoryLock implements AutoCloseable {
   }
 
   /**
-   * Creates {@code directory} if needed and locks it.
+   * Creates {@code directory} if needed, closes it to other users whatever the umask, and locks it.
    *
    * @throws IOException if another node, in any process, holds the lock
    */
   public static DirectoryLock acquire(Path directory) throws IOException {
     DurableFiles.createDirectories(directory);
     Path realPath = directory.toRealPath();
+    try {
+      DurableFiles.restrictToOwner(realPath);
+    } catch (FileSystemException _) {
+      // A volume's mount point can belong to root, who then decides the access.
+    }
     if (!LOCKED_DIRECTORIES.add(realPath)) {
       throw createInUseException(directory);
     }

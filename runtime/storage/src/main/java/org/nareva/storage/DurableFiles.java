@@ -12,9 +12,13 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -26,6 +30,8 @@ public final class DurableFiles {
   public static final String TEMPORARY_SUFFIX = ".tmp";
   private static final int BUFFER_SIZE = 64 * 1024;
   private static final int MAX_LINK_COUNT = 40;
+  private static final Set<PosixFilePermission> OWNER_PERMISSIONS =
+      Set.copyOf(PosixFilePermissions.fromString("rwx------"));
 
   /** Produces a file's content. It may close the stream, but does not have to. */
   @FunctionalInterface
@@ -100,7 +106,10 @@ public final class DurableFiles {
     syncDirectory(getParent(target));
   }
 
-  /** Creates {@code directory} and its missing ancestors, and fsyncs each new entry. */
+  /**
+   * Creates {@code directory} and its missing ancestors for their owner only, and fsyncs each new
+   * entry.
+   */
   public static void createDirectories(Path directory) throws IOException {
     if (Files.isDirectory(directory)) {
       return;
@@ -108,13 +117,21 @@ public final class DurableFiles {
     Path parent = getParent(directory);
     createDirectories(parent);
     try {
-      Files.createDirectory(directory);
+      Files.createDirectory(directory, PosixFilePermissions.asFileAttribute(OWNER_PERMISSIONS));
     } catch (FileAlreadyExistsException e) {
       if (!Files.isDirectory(directory)) {
         throw e;
       }
     }
     syncDirectory(parent);
+  }
+
+  /** Removes the access of the group and of others, and leaves the owner's unchanged. */
+  static void restrictToOwner(Path path) throws IOException {
+    Set<PosixFilePermission> permissions = new HashSet<>(Files.getPosixFilePermissions(path));
+    if (permissions.retainAll(OWNER_PERMISSIONS)) {
+      Files.setPosixFilePermissions(path, permissions);
+    }
   }
 
   /** Deletes a file or directory tree, if it exists. Symbolic links are not followed. */
