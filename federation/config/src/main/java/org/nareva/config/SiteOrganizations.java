@@ -57,6 +57,12 @@ final class SiteOrganizations {
           siteId,
           absentIds,
           siteId);
+      Set<String> unknownIds = Sets.difference(absentIds, next.getSiteOrganizations().keySet());
+      ConfigException.require(
+          unknownIds.isEmpty(),
+          "%s would start at a spend of zero, and may be the hospital of a removed site; add --organization ID=ORGANIZATION for each of %s",
+          siteId,
+          unknownIds);
     }
   }
 

@@ -298,6 +298,7 @@ class SpendDoubtTest {
     var removal = new RosterDraft(root, site.federation.nodes.getRosterFile());
     removal.addMember(EnrolmentRequest.read(request));
     removal.setOrganization(ninthSite.id(), "ninth");
+    removal.setOrganization(SITE_ID, "first");
     removal.removeMember(SITE_ID);
     removal.signRoster(directory.resolve("roster-2"));
     var enrolment = new RosterDraft(root, directory.resolve("roster-2"));

@@ -97,6 +97,33 @@ class EnrolmentInputTest {
   }
 
   @Test
+  void newSiteNeedsTheOrganizationOfEachRemovedSite() {
+    Path request = requestElsewhere("replacement", consortium.rootPublicKey, "north");
+    Path base = consortium.signRoster("--organization=north-site-0=RJ1");
+    Function<String, CommandResult> signNext =
+        organization ->
+            runCommand(
+                "roster",
+                "sign",
+                "--root-key",
+                consortium.directory.getRootKeyFile(),
+                "--from",
+                base,
+                "-o",
+                consortium.createPath(),
+                "--remove=north-site-1",
+                "--add",
+                request,
+                "--organization",
+                "replacement=RJ2",
+                organization);
+
+    assertThat(signNext.apply("north-site-0=RJ1").err()).contains("for each of [north-site-1]");
+    assertThat(signNext.apply("north-site-1=RJ2").err()).contains("keeps its first site id");
+    assertThat(signNext.apply("north-site-1=RJ3").status()).isZero();
+  }
+
+  @Test
   void sizeClassIsSignedAndOnlyASiteHasOne() throws IOException {
     Path declared = consortium.signRoster("--max-patients=north-site-0=2000000");
 
