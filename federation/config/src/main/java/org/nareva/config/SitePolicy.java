@@ -107,7 +107,7 @@ public record SitePolicy(
     if (budget.getAllowance() < settings.budget().getAllowance()) {
       return Optional.of(
           ("policy.toml allows less for one release than the roster's epsilon %s over %d rounds,"
-                  + " so the site declines every round")
+                  + " so the site declines every round at that cost")
               .formatted(settings.budget().epsilon(), settings.budget().plannedRounds()));
     }
     int minFloor = Calibration.computeFloor(settings.minSites(), settings.floorFraction(), 0);

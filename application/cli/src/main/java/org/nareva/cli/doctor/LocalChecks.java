@@ -194,7 +194,7 @@ public final class LocalChecks {
               ledger.computeTotalSpent(),
               now);
       if (budget.remainingReleases() == 0) {
-        return Diagnosis.warn(subject, budget.describeForecast());
+        return Diagnosis.warn(subject, budget.describeForecast(config.getPolicy()));
       }
       return ledger.contents().reconciledAt() == null
           ? Diagnosis.warn(

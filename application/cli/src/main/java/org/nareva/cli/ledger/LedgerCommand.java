@@ -19,6 +19,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.nareva.cli.common.Output;
 import org.nareva.config.NodeConfig;
+import org.nareva.config.SitePolicy;
 import org.nareva.config.Task;
 import org.nareva.privacy.Accountant;
 import org.nareva.protocol.Hashes;
@@ -124,7 +125,7 @@ final class LedgerCommand implements Callable<Integer> {
     } else if (csv) {
       printCsv(out, export);
     } else {
-      printText(out, export, ledger.describeSpend(export.budget()));
+      printText(out, export, config.getPolicy(), ledger.describeSpend(export.budget()));
     }
     return ExitCode.OK;
   }
@@ -259,7 +260,7 @@ final class LedgerCommand implements Callable<Integer> {
     }
   }
 
-  private static void printText(PrintWriter out, Export export, String spend) {
+  private static void printText(PrintWriter out, Export export, SitePolicy policy, String spend) {
     BudgetStatus budget = export.budget();
     List<Release> releases = export.releases();
     // A recovered total includes releases that have no entry.
@@ -278,7 +279,7 @@ final class LedgerCommand implements Callable<Integer> {
                     Locale.ROOT,
                     "%.1f%% of rho: %s",
                     100 * budget.rhoRemaining() / budget.rhoCap(),
-                    budget.describeForecast()))));
+                    budget.describeForecast(policy)))));
     printTaskShares(out, export);
     if (budget.policyConflict() != null) {
       out.println("Warning: " + budget.policyConflict());

@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.nareva.config.Optimizer;
 import org.nareva.config.PrivacyUnit;
 import org.nareva.config.Roster;
 import org.nareva.config.Settings;
@@ -82,8 +81,8 @@ final class LifetimeSpend {
               : new FloorRange(Roster.MIN_REGION_SITES, roster.getMaxSiteCount()),
           unknownCost,
           Long::sum);
-      mayHaveUsedOwnTrainer |=
-          !isFirstRoster || roster.getSettings().optimizer() != Optimizer.NEWTON;
+      // Whatever the roster's model is, another task may have had an own one.
+      mayHaveUsedOwnTrainer = true;
       mayHaveUsedAutomaticDuration = true;
     }
   }

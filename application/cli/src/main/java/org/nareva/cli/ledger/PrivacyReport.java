@@ -95,10 +95,10 @@ final class PrivacyReport {
     return """
     ## The guarantee
 
-    **Epsilon %s at delta %s**, for all training together. %s
+    **Epsilon %s at delta %s**, for all tasks together. %s
     %s
 
-    - Records never leave the hospital. A round takes one release: a model update, noised and masked.
+    - Records never leave the hospital. A round takes one release, noised and masked: a model update, or the sums of a query or an evaluation.
     - Only a total of %d or more hospitals' releases is ever unmasked.
     - Not covered: that the hospital takes part, when it does, its roster weight and its spend.
     - Timing: %s
@@ -117,7 +117,7 @@ final class PrivacyReport {
                 ledger.isPresent()
                     ? "Spent: " + ledger.get().describeSpend(status) + "."
                     : "There is no ledger here. The next line assumes that nothing was spent.",
-                status.describeForecast())
+                status.describeForecast(policy))
         + policy.taskRules().stream()
             .map(PrivacyReport::describeTaskRule)
             .collect(Collectors.joining())
@@ -129,13 +129,16 @@ final class PrivacyReport {
   }
 
   private static String describeTaskRule(TaskRule rule) {
-    return "- Within this cap, each task `%s` that the operator signs may spend a share of %s, and read %s.\n"
+    return "- Within this cap, each task `%s` that the operator signs may spend a share of %s, and read %s.%s\n"
         .formatted(
             rule.pattern(),
             formatNumber(rule.share()),
             rule.columns() == null || rule.trainer() != null
                 ? "any column of its export"
-                : "the columns " + Output.toSingleLine(String.join(", ", rule.columns())));
+                : "the columns "
+                    + Output.toSingleLine(String.join(", ", rule.columns()))
+                    + ", besides any patient id",
+            rule.pattern().endsWith("*") ? " Only the cap limits their number." : "");
   }
 
   /** One release under the patient unit ends the hospital's guarantee for the ledger's lifetime. */
@@ -251,14 +254,14 @@ final class PrivacyReport {
     return """
     ## What the hospital provides
 
-    | Resource | Estimate |
+    | Resource | Estimate for task `main` |
     | --- | --- |
     | Disk, apart from the records, the software and logs | %s |
     | Memory, apart from a trainer command | %s |
     | Traffic in one round | %s up, %s down |
     | Traffic in 30 days, at most %d rounds | %s up, %s down |
 
-    Heartbeats add about 1 GB in 30 days at the default site_timeout. The site only dials out.\
+    Heartbeats add about 1 GB in 30 days at the default site_timeout. The site only dials out.%s\
     """
         .formatted(
             formatSize((double) resources.diskSize()),
@@ -267,7 +270,10 @@ final class PrivacyReport {
             formatSize((double) resources.downloadSize()),
             monthlyCount,
             formatSize((double) monthlyCount * (double) resources.uploadSize()),
-            formatSize((double) monthlyCount * (double) resources.downloadSize()));
+            formatSize((double) monthlyCount * (double) resources.downloadSize()),
+            policy.taskRules().isEmpty()
+                ? ""
+                : "\nEach other task adds rounds, a model and a snapshot of its own, which the table omits.");
   }
 
   private static String formatSize(double byteCount) {

@@ -79,7 +79,9 @@ class BudgetCommandsTest {
     assertThat(status.remainingReleases()).isEqualTo(72);
     assertThat(status.exhaustedAt()).isEqualTo(Instant.EPOCH.plus(Duration.ofDays(1)));
     assertThat(status.policyConflict()).isNull();
-    assertThat(BudgetStatus.create(POLICY, SETTINGS, 2 * spent, Instant.EPOCH).describeForecast())
+    assertThat(
+            BudgetStatus.create(POLICY, SETTINGS, 2 * spent, Instant.EPOCH)
+                .describeForecast(POLICY))
         .contains("exhausted");
     SitePolicy stricter = new SitePolicy(new Budget(1, 1e-6, 2160), 20);
     assertThat(BudgetStatus.create(stricter, SETTINGS, 0, Instant.EPOCH).policyConflict())

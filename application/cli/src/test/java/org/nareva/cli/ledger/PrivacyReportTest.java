@@ -24,6 +24,7 @@ import org.nareva.config.NodeConfig;
 import org.nareva.config.PrivacyUnit;
 import org.nareva.config.Provisioner;
 import org.nareva.config.SitePolicy;
+import org.nareva.config.TaskRule;
 import org.nareva.privacy.Accountant;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.v1.Header;
@@ -82,7 +83,7 @@ class PrivacyReportTest {
   void collusionUsesTheFloorOfAnEarlierRoster() {
     addRelease(new ReleaseTerms(30, false, false));
 
-    assertThat(createReport().computeEpsilonWithColluders(29))
+    assertThat(createReport(POLICY).computeEpsilonWithColluders(29))
         .isCloseTo(Accountant.computeEpsilonForUnits(27 * SPENT, 1e-6), within(1e-6));
   }
 
@@ -110,6 +111,20 @@ class PrivacyReportTest {
 
     assertThat(renderPage())
         .contains("**Epsilon 3 at", "**each patient**", "Spent: in doubt: up to epsilon 3,");
+  }
+
+  @Test
+  void budgetThatOnlyOtherTasksCanSpendIsNotExhausted() {
+    addRelease(new ReleaseTerms(8, false, false));
+    var budget = new Budget(3.0001, 1e-6, 1);
+    List<TaskRule> rules = List.of(new TaskRule("query-*", 0.01, null, null, null));
+
+    assertThat(renderPage(new SitePolicy(budget, 8, null, PrivacyUnit.PATIENT, false, rules)))
+        .contains("other tasks in policy.toml can spend it", "Only the cap limits their number")
+        .contains("Estimate for task `main`", "Each other task adds")
+        .doesNotContain("declines every round");
+    assertThat(renderPage(new SitePolicy(budget, 8, null, PrivacyUnit.PATIENT, false)))
+        .contains("the budget is exhausted, and the site declines every round");
   }
 
   @Test
@@ -143,17 +158,21 @@ class PrivacyReportTest {
     termsByRound.put(1L, terms);
   }
 
-  private PrivacyReport createReport() {
+  private PrivacyReport createReport(SitePolicy policy) {
     var contents =
         new LedgerContents(site.getSelf().id(), entries, termsByRound, List.of(), doubts, "", 0);
     return new PrivacyReport(
         site.getRoster(),
-        POLICY,
+        policy,
         Optional.of(new LedgerSnapshot(contents, 1e-6)),
         /* hasOwnTrainer= */ false);
   }
 
   private String renderPage() {
-    return createReport().renderPage(site.getSelf(), new KeyProvenance(site), Instant.EPOCH);
+    return renderPage(POLICY);
+  }
+
+  private String renderPage(SitePolicy policy) {
+    return createReport(policy).renderPage(site.getSelf(), new KeyProvenance(site), Instant.EPOCH);
   }
 }

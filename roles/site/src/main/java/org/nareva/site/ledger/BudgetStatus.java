@@ -61,7 +61,14 @@ public record BudgetStatus(
         / Math.min(budget.getAllowance(), settings.budget().getAllowance());
   }
 
-  public String describeForecast() {
+  /** A task that {@code policy} joins may cost less than a round of the first task. */
+  public String describeForecast(SitePolicy policy) {
+    if (rhoRemaining > 0 && !policy.taskRules().isEmpty()) {
+      return remainingReleases == 0
+          ? "too little for a round of task main, but the other tasks in policy.toml can spend it"
+          : "as much as %d of task main's releases cost, which all tasks share"
+              .formatted(remainingReleases);
+    }
     if (remainingReleases == 0) {
       return "the budget is exhausted, and the site declines every round";
     }
