@@ -115,6 +115,24 @@ def test_stores_and_fills_a_shared_statistics_layer_once(site):
     assert counts.nonzero()[0].tolist() == [1, 3]
 
 
+@pytest.mark.parametrize(
+    "run_trainer",
+    [lambda site: site.run_round([]), lambda _: nareva.run_patient_trainer(lambda _: [])],
+    ids=["network", "patient"],
+)
+def test_trial_without_rows_fails_only_in_the_first_task(site, run_trainer, monkeypatch, capsys):
+    monkeypatch.setenv("NAREVA_ROUND", "0")
+    monkeypatch.setenv("NAREVA_TASK", "main")
+    with pytest.raises(ValueError, match="no patient has"):
+        run_trainer(site)
+
+    monkeypatch.setenv("NAREVA_TASK", "monthly")
+    run_trainer(site)
+
+    assert not any(each.any() for each in load_file(site.directory / "output").values())
+    assert "warning: no patient has" in capsys.readouterr().err
+
+
 def test_saves_adam_and_freezes_no_statistic(site):
     metadata = site.read_metadata()
     assert json.loads(metadata["frozen_tensors"]) == ["offset"]

@@ -1,5 +1,7 @@
 """Trainers for the patient unit: one clipped update for each patient, summed."""
 
+import os
+import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, TypeVar
 
@@ -47,13 +49,23 @@ def run_patient_trainer(
             for name, term in terms.items():
                 sums[name] += factor * term
     if task.round == 0 and not any(array.any() for array in sums.values()):
-        raise ValueError("no patient has a finite, nonzero update in the start-up trial")
+        report_empty_trial("no patient has a finite, nonzero update in the start-up trial")
     if task.round == 0 and missing_names:
-        raise ValueError(
+        report_empty_trial(
             f"no update has the statistic {min(missing_names)!r} in the start-up trial; a model"
             " from save_network needs run_network_trainer"
         )
     write_patient_sum(task, ties, sums)
+
+
+def report_empty_trial(message: str) -> None:
+    """Fail the first task's trial, and only warn in another's.
+
+    The operator selects that task's rows, and would see at no cost whether any is left.
+    """
+    if os.environ.get("NAREVA_TASK", "main") == "main":
+        raise ValueError(message)
+    sys.stderr.write(f"warning: {message}\n")
 
 
 def read_patient_norm() -> float:

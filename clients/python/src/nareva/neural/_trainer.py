@@ -28,7 +28,7 @@ from nareva.neural._encoders import PatientRecords
 from nareva.neural._layers import CodeEmbedding, StatisticsLayer
 from nareva.neural._recording import BatchRecorder
 from nareva.neural._terms import PatientTerms, Products
-from nareva.patients import read_patient_norm, write_patient_sum
+from nareva.patients import read_patient_norm, report_empty_trial, write_patient_sum
 from nareva.trainer import TrainingTask, load_task, save_weights
 
 Network = TypeVar("Network", bound=torch.nn.Module)
@@ -145,7 +145,7 @@ def sum_contributions(
         for name, each in counts.items():
             add_clipped(sums, {name: each}, is_real, 1, statistic_norm)
     if task.round == 0 and not any(sums[name].any() for name in parameters):
-        raise ValueError("no patient has a finite, nonzero gradient in the start-up trial")
+        report_empty_trial("no patient has a finite, nonzero gradient in the start-up trial")
     return sums
 
 

@@ -153,13 +153,13 @@ public final class TableImport {
                   List<String> numberColumns,
                   EvaluationSettings evaluation) -> {
             trainingFilter = id -> evaluation != null && !evaluation.isHeldOut(id);
-            yield copyAllColumns(patientId, numberColumns);
+            yield copyAllColumns(patientId, numberColumns, /* isLenient= */ false);
           }
           case Target.Evaluation(RecordSchema schema, String ownPatientId) -> {
             patientFilter = Objects.requireNonNull(schema.evaluation())::isHeldOut;
             yield ownPatientId == null
                 ? copyModelColumns(schema, /* isByPatient= */ true)
-                : copyAllColumns(ownPatientId, schema.numeric());
+                : copyAllColumns(ownPatientId, schema.numeric(), /* isLenient= */ true);
           }
           case Target.Query query -> copyQueryColumns(query);
         };
@@ -235,10 +235,16 @@ public final class TableImport {
     }
   }
 
-  /** Returns the dialect. {@code numberColumns} are numbers whatever their declared type. */
-  private String copyAllColumns(String patientId, List<String> numberColumns) throws IOException {
+  /**
+   * Returns the dialect. {@code numberColumns} are numbers whatever their declared type.
+   *
+   * @param isLenient keeps a row with an invalid number. The operator chooses an evaluation's
+   *     number columns, and could otherwise test any cell of a row that fails the scorer.
+   */
+  private String copyAllColumns(String patientId, List<String> numberColumns, boolean isLenient)
+      throws IOException {
     List<Column> checked = new ArrayList<>(List.of(new Column(patientId, ColumnType.PATIENT_ID)));
-    numberColumns.forEach(name -> checked.add(new Column(name, ColumnType.NUMBER)));
+    numberColumns.forEach(name -> checked.add(new Column(name, ColumnType.NUMBER, isLenient)));
     RowSource.listMissingColumns(
             checked.stream().map(Column::name).toList(),
             List.copyOf(new TreeSet<>(declaration.columns().keySet())))

@@ -70,6 +70,30 @@ class HeldOutTableTest {
   }
 
   @Test
+  void numberColumnsSelectNoRowsOfAnOwnModel() throws IOException {
+    RecordSchema schema =
+        RecordSchema.fromJson(
+            "died",
+            null,
+            null,
+            null,
+            List.of("code"),
+            null,
+            null,
+            RecordSchema.LATEST_ENCODING,
+            "id",
+            new EvaluationSettings(1, Map.of()));
+
+    for (String cell : List.of("B20", "")) {
+      Snapshot snapshot =
+          importText("id,died,code\n7,1," + cell + "\n", new Target.Evaluation(schema, "id"));
+
+      assertThat(new HeldOutTable(snapshot, schema).readUnlabelled().getRecordsPath())
+          .hasContent("nareva_patient,id,code\n7,7,\n");
+    }
+  }
+
+  @Test
   void exportWithoutTheLabelIsRejectedAndOneWithoutRowsIsNot() throws IOException {
     var settings = new EvaluationSettings(1, Map.of());
 

@@ -25,6 +25,7 @@ import org.nareva.config.NodeConfig;
 import org.nareva.config.PrivacyUnit;
 import org.nareva.config.RecordsConfig;
 import org.nareva.config.Settings;
+import org.nareva.config.Task;
 import org.nareva.config.TrainerConfig;
 import org.nareva.model.heldout.ModelBundle;
 import org.nareva.records.Snapshot;
@@ -281,6 +282,7 @@ public final class CommandTrainer implements StreamingTrainer {
     environment.put("NAREVA_UNIT", settings.unit().toString());
     environment.put("NAREVA_CLIP_NORM", Double.toString(settings.clipNorm()));
     environment.put("NAREVA_SITE", node.getSelf().id());
+    environment.put("NAREVA_TASK", Task.formatName(node.getRoster().getTaskId()));
     if (node.getRecords() instanceof RecordsConfig.Csv(Path path)) {
       environment.put(
           "NAREVA_RECORDS", visibleSnapshot.map(Snapshot::getRecordsPath).orElse(path).toString());

@@ -95,12 +95,12 @@ class CommandTrainerTest {
     NodeConfig site =
         createSite(
             sandbox,
-            "cmp initial \"$NAREVA_MODEL\"; echo $NAREVA_SITE $NAREVA_ROUND $OPTION; cat \"$NAREVA_RECORDS\" >&2; "
+            "cmp initial \"$NAREVA_MODEL\"; echo $NAREVA_SITE $NAREVA_TASK $NAREVA_ROUND $OPTION; cat \"$NAREVA_RECORDS\" >&2; "
                 + COPY_TRAINED);
     assertThat(runTrial(site).trainer().computeUpdate(MODEL, 7, TimeBudget.createUnlimited()))
         .containsExactly(0.5f, 0, -2);
     assertThat(getTrainerDirectory(site).resolve("round.log"))
-        .hasContent("north-site-0 7 value\nsecret-row");
+        .hasContent("north-site-0 main 7 value\nsecret-row");
     assertThat(getTrainerDirectory(site).toFile().list())
         .containsExactlyInAnyOrder("trial.log", "round.log");
   }
