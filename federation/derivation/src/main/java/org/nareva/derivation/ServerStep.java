@@ -226,22 +226,29 @@ public final class ServerStep {
 
   /** Returns the weights and the optimizer state that follow {@code previousState}, on the heap. */
   public Checkpoint apply(Path previousState) throws IOException {
-    return apply(Safetensors.readFloats(previousState));
+    return analysis == null
+        ? apply(Safetensors.readFloats(previousState))
+        : applyAnalysis(analysis);
   }
 
   /** As {@link #apply(Path)}. Overwrites the values of {@code previousState}. */
   public Checkpoint apply(FloatTensors previousState) throws IOException {
-    RotatedTotal.ScaledValues total =
-        calibration.sumRange() == SumRange.ROTATED
-            ? new RotatedTotal(aggregate).restoreAll()
-            : new RotatedTotal.ScaledValues(aggregate.toArray(), 1);
-    if (analysis == null) {
-      return applyTraining(previousState, total);
-    }
+    return analysis == null ? applyTraining(previousState, readTotal()) : applyAnalysis(analysis);
+  }
+
+  private RotatedTotal.ScaledValues readTotal() throws IOException {
+    return calibration.sumRange() == SumRange.ROTATED
+        ? new RotatedTotal(aggregate).restoreAll()
+        : new RotatedTotal.ScaledValues(aggregate.toArray(), 1);
+  }
+
+  /** A result depends on no earlier state. */
+  private Checkpoint applyAnalysis(AnalysisStep step) throws IOException {
+    RotatedTotal.ScaledValues total = readTotal();
     boolean hasFailedSites =
         settings.unit() == PrivacyUnit.HOSPITAL
             && estimateTrainedFraction(calibration, total.values(), siteCount) < 1;
-    return analysis.createResult(total, siteCount, hasFailedSites);
+    return step.createResult(total, siteCount, hasFailedSites);
   }
 
   private Checkpoint applyTraining(FloatTensors previousState, RotatedTotal.ScaledValues total)

@@ -22,6 +22,7 @@ import org.nareva.client.UnavailableException;
 import org.nareva.client.VerificationException;
 import org.nareva.config.Roster;
 import org.nareva.documents.Artifact;
+import org.nareva.documents.EvaluatedModels;
 import org.nareva.documents.Versions;
 import org.nareva.masking.Ring;
 import org.nareva.protocol.Hashes;
@@ -182,7 +183,8 @@ final class PublishedHistory {
     Version version = published.version();
     boolean isLost = artifacts.contains(Artifact.MANIFEST) && isRosterLost(version);
     for (Artifact artifact : artifacts) {
-      if (!artifact.getBlob(version).equals(BlobRef.getDefaultInstance())) {
+      if (!artifact.getBlob(version).equals(BlobRef.getDefaultInstance())
+          && !isWithheld(version, artifact)) {
         isLost |=
             !runRead(version.getNumber(), Rule.FILE, () -> downloadUnlessLost(version, artifact));
       }
@@ -194,6 +196,10 @@ final class PublishedHistory {
         isLost,
         artifacts.equals(INPUT_ARTIFACTS),
         new CompletableFuture<>());
+  }
+
+  boolean isWithheld(Version version, Artifact artifact) throws InterruptedException {
+    return EvaluatedModels.isWithheld(version, artifact, number -> getVersion(number).version());
   }
 
   /** A republished version shares its other files with an earlier one, so only this may be lost. */

@@ -81,7 +81,7 @@ final class VersionVerifier {
     number = version.getNumber();
   }
 
-  VerifiedVersion verifyInitial() throws IOException {
+  VerifiedVersion verifyInitial() throws IOException, InterruptedException {
     verifyLink(ByteString.EMPTY, 1);
     if (suppliedRoster.getSettings().initialModelSha256() == null) {
       requireHeapForStep(suppliedRoster.getSettings());
@@ -104,7 +104,8 @@ final class VersionVerifier {
         runCheck(Rule.SIGNATURE, () -> TaskDefinitions.verifyAddition(version.getTask(), roster)));
   }
 
-  private VerifiedVersion verifyInitialModel(Roster roster) throws IOException {
+  private VerifiedVersion verifyInitialModel(Roster roster)
+      throws IOException, InterruptedException {
     verifyRecord();
     require(
         !version.hasManifest() && version.getOrigin() == Version.Origin.ORIGIN_UNSPECIFIED,
@@ -112,9 +113,14 @@ final class VersionVerifier {
         Rule.RECORD,
         "the initial version has a manifest or an origin");
     require(
-        runCheck(
-            Rule.MODEL,
-            () -> VersionModels.matchesInitialModel(version, roster, getFile(Artifact.WEIGHTS))),
+        history.isWithheld(version, Artifact.WEIGHTS)
+            ? !version.hasDelta()
+                && Hashes.toHex(version.getWeights().getHash())
+                    .equals(roster.getSettings().initialModelSha256())
+            : runCheck(
+                Rule.MODEL,
+                () ->
+                    VersionModels.matchesInitialModel(version, roster, getFile(Artifact.WEIGHTS))),
         number,
         Rule.MODEL,
         "it is not the initial model that the roster specifies");
@@ -209,7 +215,7 @@ final class VersionVerifier {
             && (state.isPresent()
                 || Files.exists(history.getFile(parentNumber, Artifact.OPTIMIZER_STATE))
                 || !history.isRecordedAsLost(parentNumber));
-    if (hasBase && !producesDelta(step, state)) {
+    if (hasBase && (roster.getTaskKind().isOneRound() || !producesDelta(step, state))) {
       verifyStep(step, roster, state);
     } else if (hasBase && obtainBaseWeights(previous.version())) {
       verifyDeltaStep(step, roster, previous.version());
@@ -351,7 +357,7 @@ final class VersionVerifier {
         previousFormat);
   }
 
-  private void verifyRecord() throws IOException {
+  private void verifyRecord() throws IOException, InterruptedException {
     if (taskDefinition.getBody().isEmpty()
         && (version.hasTrainingCopy() || version.getFormatVersion() == 1)) {
       requireHeapForStep(suppliedRoster.getSettings());
@@ -382,6 +388,14 @@ final class VersionVerifier {
         number,
         Rule.RECORD,
         "it states a round or contributions but has no manifest");
+    if (history.isWithheld(version, Artifact.WEIGHTS)) {
+      require(
+          !version.hasTrainingCopy() && version.getRiskCalibration().isEmpty(),
+          number,
+          Rule.RECORD,
+          "the models of an evaluation have a training copy or a risk_calibration");
+      return;
+    }
     require(
         runCheck(Rule.RECORD, this::matchesRiskCalibration),
         number,

@@ -106,13 +106,37 @@ record Candidate(Path file, EvaluationRequest.Model model, double heldOutFractio
     }
   }
 
+  /**
+   * An own model's file does not name its task, so it may be a version of any training task with
+   * its dimension. Returns it with the smallest of their held-out fractions.
+   */
+  Candidate limitHeldOutFraction(NodeConfig config, List<String> taskNames, Duration timeout)
+      throws IOException, InterruptedException {
+    double fraction = heldOutFraction;
+    for (String name : taskNames) {
+      Settings settings =
+          TaskOptions.selectTask(config.selectFirstTask(), Task.parseName(name), timeout)
+              .getRoster()
+              .getSettings();
+      if (settings.optimizer() != Optimizer.NEWTON && settings.dimension() == model.valueCount()) {
+        fraction = Math.min(fraction, getHeldOutFraction(settings.records()));
+      }
+    }
+    return new Candidate(file, model, fraction);
+  }
+
+  /** Returns whether {@code argument} of {@link #obtain} names a file. */
+  static boolean isFile(String argument) {
+    return !VERSION.matcher(argument).matches();
+  }
+
   private static double getHeldOutFraction(@Nullable RecordSchema records) {
     return records == null || records.evaluation() == null
         ? 0
         : records.evaluation().heldOutFraction();
   }
 
-  /** Every site and reader can download an evaluated file, as it can a published one. */
+  /** Every site can download an evaluated file, as it can a published one. */
   private static void requireShareable(Path file, TensorFile model, @Nullable RecordSchema records)
       throws InvalidTensorFileException {
     try {

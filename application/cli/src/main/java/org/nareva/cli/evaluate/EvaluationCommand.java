@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.cli.common.TaskOptions;
 import org.nareva.cli.task.OneRoundOptions;
 import org.nareva.cli.task.OneRoundTask;
+import org.nareva.cli.task.TaskPlan;
+import org.nareva.client.status.TaskSummary;
 import org.nareva.config.ConfigException;
 import org.nareva.config.InitialModel;
 import org.nareva.config.NodeConfig;
@@ -58,7 +60,7 @@ public final class EvaluationCommand implements Callable<Integer> {
       index = "1",
       paramLabel = "MODEL",
       description =
-          "A version (7, latest, approved or TASK:7) or a safetensors file, which every site and reader can then download.")
+          "A version (7, latest, approved or TASK:7) or a safetensors file, which every site, but no reader, can then download.")
   String candidateName;
 
   @Option(
@@ -119,7 +121,13 @@ public final class EvaluationCommand implements Callable<Integer> {
       for (String name :
           baselineName == null ? List.of(candidateName) : List.of(candidateName, baselineName)) {
         Path target = directory.resolve("model-" + candidates.size());
-        candidates.add(Candidate.obtain(config, name, target, options.getTimeout()));
+        Candidate candidate = Candidate.obtain(config, name, target, options.getTimeout());
+        if (!usesAllRecords && Candidate.isFile(name) && candidate.model().records() == null) {
+          candidate =
+              candidate.limitHeldOutFraction(
+                  config, listTrainingTasks(config), options.getTimeout());
+        }
+        candidates.add(candidate);
       }
       if (baselineName != null
           && candidates.getFirst().model().digest().equals(candidates.getLast().model().digest())) {
@@ -149,6 +157,13 @@ public final class EvaluationCommand implements Callable<Integer> {
     }
   }
 
+  private List<String> listTrainingTasks(NodeConfig config) throws InterruptedException {
+    return TaskPlan.fetch(config.selectFirstTask(), options).status().tasks().stream()
+        .filter(task -> task.kind().equals(TaskKind.TRAINING.toString()))
+        .map(TaskSummary::id)
+        .toList();
+  }
+
   private Map<String, List<String>> parseSubgroups() {
     Map<String, List<String>> valuesByColumn = new TreeMap<>();
     for (String subgroup : subgroups) {
@@ -173,7 +188,7 @@ public final class EvaluationCommand implements Callable<Integer> {
     for (Candidate candidate : usesAllRecords ? List.<Candidate>of() : candidates) {
       if (candidate.heldOutFraction() == 0) {
         throw new IllegalArgumentException(
-            "the task of %s holds out no patients; --all-records evaluates those who trained it"
+            "the task of %s, or one with the same dimension, holds out no patients; --all-records evaluates those who trained it, and TASK:N names a file's version"
                 .formatted(candidate.model().name()));
       }
       fraction = Math.min(fraction, candidate.heldOutFraction());

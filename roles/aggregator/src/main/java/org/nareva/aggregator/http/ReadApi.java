@@ -220,6 +220,7 @@ public final class ReadApi implements AutoCloseable {
         switch (reason) {
           case MALFORMED -> HttpStatus.BAD_REQUEST_400;
           case UNAUTHORIZED -> HttpStatus.UNAUTHORIZED_401;
+          case POLICY_VIOLATION -> HttpStatus.FORBIDDEN_403;
           case NOT_FOUND -> HttpStatus.NOT_FOUND_404;
           default -> HttpStatus.SERVICE_UNAVAILABLE_503;
         });

@@ -22,6 +22,7 @@ import org.nareva.config.NodeConfig;
 import org.nareva.config.Roster;
 import org.nareva.config.Task;
 import org.nareva.documents.Artifact;
+import org.nareva.documents.EvaluatedModels;
 import org.nareva.documents.TaskIndex;
 import org.nareva.documents.Versions;
 import org.nareva.model.analysis.AnalysisResult;
@@ -265,8 +266,17 @@ final class VersionRoutes implements AutoCloseable {
     return Long.parseLong(version);
   }
 
-  private static BlobRef getFile(Version version, String name) {
-    return Artifact.findByPathName(name)
+  private BlobRef getFile(Version version, String name) throws InterruptedException {
+    Optional<Artifact> requested = Artifact.findByPathName(name);
+    if (requested.isPresent()
+        && EvaluatedModels.isWithheld(
+            version,
+            requested.get(),
+            number -> Versions.parse(versions.getVersion(OptionalLong.of(number)).getRecord()))) {
+      throw new RefusedException(
+          Reason.POLICY_VIOLATION, "the models of an evaluation are sent only to sites");
+    }
+    return requested
         .flatMap(artifact -> artifact.findBlob(version))
         .orElseThrow(
             () ->
