@@ -2,6 +2,7 @@ package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.cli.CommandResult.runCommand;
 import static org.nareva.cli.federation.Consortium.runSuccessfully;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
@@ -24,15 +25,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.cli.CommandResult;
 import org.nareva.client.GroupClient;
 import org.nareva.config.FirstStartMarker;
 import org.nareva.config.Member;
 import org.nareva.keyholder.KeyHolderNode;
+import org.nareva.protocol.v1.ChainPage;
 import org.nareva.protocol.v1.CopiesGrpc;
 import org.nareva.protocol.v1.CopyVersionRequest;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.Version;
+import org.opentest4j.MultipleFailuresError;
 
 /** First starts and reseeds, in a federation of 2 regions whose sites do not run. */
 class SeedingTest {
@@ -88,6 +92,47 @@ class SeedingTest {
     awaitRecoveryProgress("[region-1] may have the only copy of a version");
     federation.startNode(REGION_IDS.getLast());
     assertThat(federation.getLatestVersion()).isEqualTo(served);
+  }
+
+  @Test
+  void recordsOfReplacedNationalKeysDoNotBlockAReseedFromHoldersThatHaveThem() throws Exception {
+    Version served = loseHoldersAfterRekey(3);
+
+    assertThat(runReseed("--timeout=120").status()).isZero();
+    assertThat(federation.getLatestVersion()).isEqualTo(served);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a region's records are verified only with the current national keys",
+      withExceptions = MultipleFailuresError.class)
+  void reseedAdoptsRecordsOfReplacedNationalKeys() throws Exception {
+    loseHoldersAfterRekey(7);
+
+    int exitStatus = runReseed("--timeout=10").status();
+    awaitRecoveryProgress("the current national keys have not signed");
+    assertSoftly(softly -> softly.assertThat(exitStatus).isZero());
+  }
+
+  /**
+   * Removes the signatures from the regions' records, as new national keys invalidate them. Returns
+   * the latest version.
+   */
+  private Version loseHoldersAfterRekey(int holderCount) throws Exception {
+    startNodes(serverIds);
+    Version served = publishModel(1);
+    List<String> ids = new ArrayList<>(holderIds.subList(0, holderCount));
+    ids.add(NATIONAL_ID);
+    stopNodes(ids);
+    federation.deleteData(ids);
+    federation.responseFilter =
+        response ->
+            response instanceof ChainPage page
+                ? page.toBuilder().setHead(page.getHead().toBuilder().clearSignatures()).build()
+                : response;
+    startNodes(ids);
+    awaitRecoveryProgress("are empty");
+    return served;
   }
 
   @Test

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,6 +15,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.checkpoint.CheckpointClient;
 import org.nareva.aggregator.copies.RegionClients;
@@ -57,6 +59,9 @@ final class Seeding {
   private final CheckpointClient holders;
   private final RegionClients regions;
 
+  /** The regions whose last record the current national keys have not signed. For display only. */
+  private final Set<String> unverifiedIds = ConcurrentHashMap.newKeySet();
+
   Seeding(LocalReplica replica, CheckpointClient holders, RegionClients regions) {
     this.replica = replica;
     this.holders = holders;
@@ -96,7 +101,8 @@ final class Seeding {
     if (state.getRecovery().getServed().getEpoch() > 0) {
       return false;
     }
-    Collection<ChainPage> pages = surveyRegions();
+    // A report of a certified record can only prevent a seeding, so it needs no signatures.
+    Collection<ChainPage> pages = surveyRegions(page -> page.getProgress().getHasCertifiedRecord());
     if (pages.stream().anyMatch(page -> page.getProgress().getHasCertifiedRecord())) {
       return false;
     }
@@ -138,7 +144,7 @@ final class Seeding {
     List<ByteString> served =
         Chains.listVersions(state).subList(0, (int) ServedVersions.getCount(Tier.NATIONAL, state));
     List<ChainPage> pages =
-        surveyRegions().stream()
+        surveyRegions(page -> isCertified(page.getHead().getRecord(), certified)).stream()
             .sorted(
                 Comparator.comparing((ChainPage page) -> page.getProgress().getHasCertifiedRecord())
                     .thenComparingLong(ChainPage::getGeneration)
@@ -183,8 +189,18 @@ final class Seeding {
         .build();
   }
 
-  /** Returns the chains beyond the served records, once each region has answered or is waived. */
-  private Collection<ChainPage> surveyRegions() throws InterruptedException {
+  private boolean isCertified(ByteString record, Checkpoint certified) {
+    return Versions.parse(record).getNumber() < certified.getRecordCount()
+        && RecordChains.containsRecord(Chains.listVersions(replica.getState()), record);
+  }
+
+  /**
+   * Returns the chains beyond the served records, once each region has answered or is waived.
+   *
+   * @param needsNoRecords accepts a first page whose head need not be verified
+   */
+  private Collection<ChainPage> surveyRegions(Predicate<ChainPage> needsNoRecords)
+      throws InterruptedException {
     Map<String, CompletableFuture<ChainPage>> calls = new HashMap<>();
     Map<String, ChainPage> pages = new ConcurrentHashMap<>();
     while (true) {
@@ -197,36 +213,46 @@ final class Seeding {
       }
       replica.recovery.setAwaitedNodes(
           awaitedIds,
-          "a version that the key holders do not store yet, so even a first start waits for every region");
+          Collections.disjoint(awaitedIds, unverifiedIds)
+              ? "a version that the key holders do not store yet, so even a first start waits for every region"
+              : "versions that %s has sent, but that the current national keys have not signed, and a waiver reuses their numbers"
+                  .formatted(new TreeSet<>(unverifiedIds)));
       for (String id : awaitedIds) {
         if (!calls.containsKey(id) || calls.get(id).isCompletedExceptionally()) {
-          calls.put(id, Futures.startTask(() -> fetchInto(pages, id)));
+          calls.put(id, Futures.startTask(() -> fetchInto(pages, id, needsNoRecords)));
         }
       }
       change.await(SURVEY_INTERVAL);
     }
   }
 
-  private ChainPage fetchInto(Map<String, ChainPage> pages, String regionId)
+  private ChainPage fetchInto(
+      Map<String, ChainPage> pages, String regionId, Predicate<ChainPage> needsNoRecords)
       throws InterruptedException {
     try {
-      ChainPage page = fetchChain(regionId);
+      ChainPage page = fetchChain(regionId, needsNoRecords);
+      unverifiedIds.remove(regionId);
       pages.put(regionId, page);
       replica.applied.stateChanged.raise();
       return page;
     } catch (RuntimeException e) {
+      if (e instanceof RefusedException refusal
+          && refusal.getReason() == Reason.INVALID_SIGNATURE) {
+        unverifiedIds.add(regionId);
+      }
       replica.listener.accept(new AggregatorEvent.StepFailed("ReadChain", e));
       throw e;
     }
   }
 
   /** Returns a page with all further records, which end in a head that the current keys signed. */
-  private ChainPage fetchChain(String regionId) throws InterruptedException {
+  private ChainPage fetchChain(String regionId, Predicate<ChainPage> needsNoRecords)
+      throws InterruptedException {
     long firstNumber = ServedVersions.getCount(Tier.NATIONAL, replica.getState());
     ChainPage first = fetchPage(regionId, firstNumber);
     ByteString headRecord = first.getHead().getRecord();
     long count = first.hasHead() ? Versions.parse(headRecord).getNumber() + 1 - firstNumber : 0;
-    if (count <= 0) {
+    if (count <= 0 || needsNoRecords.test(first)) {
       return first.toBuilder().clearRecords().build();
     }
     VersionSignatures.verify(first.getHead(), replica.getRoster());
