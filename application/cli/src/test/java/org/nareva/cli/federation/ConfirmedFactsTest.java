@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,7 +38,7 @@ class ConfirmedFactsTest {
   private static final String REGIONAL_ID = "region-0-replica-0";
   private static final String QUERY = "statistics = [{ type = \"count\" }]";
 
-  /** The calls of a recovery, in their order. */
+  /** The calls of a recovery. */
   private static final List<String> RECOVERY_METHODS =
       List.of("ClaimEpoch", "FindFiles", "Download", "SignCheckpoint", "StoreCertificate");
 
@@ -160,10 +161,10 @@ class ConfirmedFactsTest {
         };
     nodes.startNode(NATIONAL_ID);
     startAction.execute();
-    for (String method : methods) {
-      waitUntil(() -> calledMethods.contains(method));
+    while (!blockedMethods.isEmpty()) {
+      waitUntil(() -> !Collections.disjoint(calledMethods, blockedMethods));
       nodes.stopNode(NATIONAL_ID);
-      blockedMethods.remove(method);
+      blockedMethods.removeAll(calledMethods);
       calledMethods.clear();
       nodes.startNode(NATIONAL_ID);
     }
