@@ -53,7 +53,18 @@ final class NumberColumns {
 
   /** Returns the number of a canonical cell that is not empty. */
   static double parseCanonical(String cell) {
-    return Double.parseDouble(cell.substring(getComparator(cell).length()));
+    int decimalCount = cell.length() > MAX_PLAIN_LENGTH ? -1 : countPlainDecimals(cell);
+    if (decimalCount < 0) {
+      return Double.parseDouble(cell.substring(getComparator(cell).length()));
+    }
+    // The digits and the power of 10 are exact doubles, so their quotient is correctly rounded.
+    long digits = 0;
+    for (int index = 0; index < cell.length(); index++) {
+      char character = cell.charAt(index);
+      digits = character >= '0' ? 10 * digits + (character - '0') : digits;
+    }
+    double magnitude = (double) digits / Math.powExact(10L, decimalCount);
+    return cell.charAt(0) == '-' ? -magnitude : magnitude;
   }
 
   static String getComparator(String cell) {

@@ -164,7 +164,7 @@ public record RecordSchema(
 
   /**
    * Returns this label and patient id with {@code settings}, and with exactly the features of
-   * {@code models}.
+   * {@code models}. If there is none, it keeps the numbers, which an own trainer got normalized.
    *
    * @throws IllegalArgumentException if two of them read one column in different ways
    */
@@ -195,7 +195,7 @@ public record RecordSchema(
             positiveValues,
             negativeValues,
             mergeColumns(models, RecordSchema::categorical),
-            mergeColumns(models, RecordSchema::numeric),
+            models.isEmpty() ? numeric : mergeColumns(models, RecordSchema::numeric),
             lists,
             systems,
             encoding,

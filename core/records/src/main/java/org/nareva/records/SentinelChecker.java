@@ -1,11 +1,11 @@
 package org.nareva.records;
 
 import java.math.BigDecimal;
-import java.util.HashSet;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.DoubleStream;
 import org.nareva.records.Declaration.ColumnRules;
 
 /**
@@ -23,7 +23,7 @@ final class SentinelChecker {
   private static final int MIN_OUTLIER_COUNT = 5;
 
   private static final int MAX_COUNT_RATIO = 3;
-  private static final Set<Double> NINES = listNines();
+  private static final double[] NINES = listNines();
 
   /** The three largest distinct numbers, in descending order, and their counts. */
   private static final class Tail {
@@ -73,7 +73,8 @@ final class SentinelChecker {
     valueCount++;
     upperTail.addValue(value);
     lowerTail.addValue(-value);
-    if ((value > 0 ? rules.max() : rules.min()) != null || !NINES.contains(Math.abs(value))) {
+    if ((value > 0 ? rules.max() : rules.min()) != null
+        || Arrays.binarySearch(NINES, Math.abs(value)) < 0) {
       return false;
     }
     countsByNines.merge(value, 1L, Long::sum);
@@ -119,13 +120,13 @@ final class SentinelChecker {
             && (value > 0 ? upperTail : lowerTail).isExtremeIsolated();
   }
 
-  private static Set<Double> listNines() {
-    Set<Double> nines = new HashSet<>();
+  private static double[] listNines() {
+    DoubleStream.Builder nines = DoubleStream.builder();
     for (int integerLength = 1; integerLength <= 15; integerLength++) {
       for (int fractionLength = 0; fractionLength <= 4; fractionLength++) {
-        nines.add(Double.valueOf("9".repeat(integerLength) + "." + "9".repeat(fractionLength)));
+        nines.add(Double.parseDouble("9".repeat(integerLength) + "." + "9".repeat(fractionLength)));
       }
     }
-    return nines;
+    return nines.build().sorted().toArray();
   }
 }

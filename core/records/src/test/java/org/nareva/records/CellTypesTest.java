@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -258,6 +260,30 @@ class CellTypesTest {
       assertThat(listCells(snapshot).subList(0, 3)).isEqualTo(expectedByMode.get(mode));
       assertThat(snapshot.manifest().problem() == null).isEqualTo(mode == ReadMode.ATTENDED);
     }
+  }
+
+  @Test
+  void plainNumberIsTheNearestDouble() {
+    var random = new Random(1);
+    for (int trial = 0; trial < 20_000; trial++) {
+      long digits = random.nextLong() % Math.powExact(10L, 1 + random.nextInt(15));
+      String cell = BigDecimal.valueOf(digits, random.nextInt(14)).toPlainString();
+
+      assertThat(NumberColumns.parseCanonical(cell)).as(cell).isEqualTo(Double.parseDouble(cell));
+    }
+  }
+
+  @Test
+  void ownModelIsScoredOnTheNumbersThatItsTrainerGets() throws IOException {
+    RecordSchema schema =
+        RecordSchema.fromJson("label", null, null, null, List.of("x"), null, null, 5, "mrn", null)
+            .selectFeatures(List.of(), new EvaluationSettings(1, Map.of()));
+    var target = new Target.Evaluation(schema, "mrn");
+
+    Snapshot snapshot =
+        importTarget(writeColumn(';', List.of("4,9 H")), target, null, ReadMode.UNATTENDED);
+
+    assertThat(TableImportTest.readRows(snapshot)).containsExactly("1,1,0,4.9");
   }
 
   @Test
