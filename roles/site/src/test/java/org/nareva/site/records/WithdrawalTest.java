@@ -15,6 +15,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -116,6 +117,23 @@ class WithdrawalTest {
     assertThat(tasks).isEmpty();
     try (var preview = SnapshotStore.createPreview(site.loadConfig())) {
       assertThatThrownBy(preview::openSnapshot).isInstanceOf(ImportRequiredException.class);
+    }
+  }
+
+  @Test
+  void startOfARestoredSiteWaitsForTheCommand() throws Exception {
+    runStep(Step.RESTORE_LEDGER);
+    NodeConfig config = site.loadConfig();
+    var start = new FutureTask<>(() -> TrainerTrial.runAtStartUp(config, /* sharesCores= */ true));
+    Thread thread = Thread.ofPlatform().daemon().start(start);
+    while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) {
+      Thread.sleep(10);
+    }
+
+    site.importFile(writeExport(1));
+
+    try (var trainer = (SnapshotTrainer) start.get().trainer()) {
+      assertThat(trainer.getSnapshot().getRecordsPath()).content().contains("edition-1");
     }
   }
 
