@@ -274,3 +274,13 @@ def test_number_that_no_import_read_is_refused_or_missing(tmp_path, monkeypatch,
         np.testing.assert_equal(numbers.numpy(), [[999, np.nan], [7, 7]])
         assert labels.tolist() == [1, 0]
     assert capsys.readouterr().err.count("columns.cost.type = 'number'") == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an import applies declarations")
+def test_raw_export_gets_the_declared_missing_category(tmp_path):
+    (tmp_path / "records.toml").write_text('columns.ward.missing = ["Unknown"]')
+    (tmp_path / "today.csv").write_text("mrn,ward\n1,Unknown\n2,\n")
+
+    (wards,) = neural.encode_csv(tmp_path / "today.csv", [ENCODERS[0]])
+
+    assert wards[0] == wards[1]

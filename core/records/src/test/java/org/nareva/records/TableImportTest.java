@@ -2,6 +2,7 @@ package org.nareva.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -18,7 +19,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.records.TableImport.Target;
+import org.opentest4j.MultipleFailuresError;
 
 /** In a case's text, a slash is a line break and H is the usual header. */
 class TableImportTest {
@@ -155,6 +158,18 @@ class TableImportTest {
     assertThat(readRows(importText(rows + "/,Total,20,,0", null))).hasSize(10);
     assertThat(readRows(importText(rows + "/2,Total,19,,0", null))).hasSize(11);
     assertThat(readRows(importText("H/1,a,2,I10,1/2,a,3,I10,0/2,a,5,,1", null))).hasSize(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the last row is compared with the sums above it",
+      withExceptions = MultipleFailuresError.class)
+  void rejectsSubtotals() {
+    String text = "H/1,a,2,I10,1/2,a,3,I10,0/2,Total,5,,1/3,b,4,I10,0";
+
+    assertSoftly(
+        softly ->
+            softly.assertThatThrownBy(() -> importText(text, null)).hasMessageContaining("line 4"));
   }
 
   @Test
