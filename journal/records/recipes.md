@@ -15,6 +15,6 @@
 - An invalid visit skips its patient, because skipping the visit alone could turn a label from 1 to 0.
 
 **Check.** A generator knew the label of each of 456,546 stays, in 514,549 shuffled visits with 2.6 million diagnoses. Both recipes gave all of them, and identical files.
-OMOP, from CSV and Parquet, took 25 s, and FHIR 34 s, in one run each on a loaded machine. No real hospital's export has been tried, and the concept ids were not checked against a downloaded vocabulary.
+OMOP, from CSV and Parquet, took 25 s, and FHIR 34 s, in one run each on a loaded machine. [Public exports](recipe-codes.md) were tried later.
 
 Of 59 respellings of the visit table, none was misread. Dates that are not year-first are refused.

@@ -1,4 +1,4 @@
-"""`records derive omop` must count an inpatient visit of any inpatient concept, or report that it ignored it.
+"""`records derive omop` must count an inpatient visit of any inpatient concept, or refuse until it is declared.
 
 Usage: omop_unlisted_visit_concepts.py PRODUCT_DIRECTORY [--control]
 Exit status: 0 if the product is correct, 1 if the bug shows, 2 otherwise.
@@ -28,20 +28,20 @@ def run_nareva(*arguments):
     )
 
 
-def derive_stays(export_format, export_directory, export_date="2025-12-31"):
+def derive_stays(export_format, export_directory, *declarations):
     """Returns the command's result, and the output rows by visit_id."""
     output_path = export_directory.with_suffix(".csv")
-    options = ["--export-date", export_date, "--no-elective-stays", "-o", output_path]
+    options = ["--export-date", "2025-12-31", "--no-elective-stays", "-o", output_path, *declarations]
     result = run_nareva("records", "derive", export_format, export_directory, *options)
     lines = output_path.read_text().splitlines() if result.returncode == 0 else []
     return result, {row["visit_id"]: row for row in csv.DictReader(lines)}
 
 
-def has_diagnostic(result):
-    """Returns whether the command refused its input, or printed a warning."""
+def is_refusal(result, export_directory, declaration):
+    """Returns whether the command wrote nothing, and named the declaration to add."""
     if result.returncode not in (0, 2):
         raise RuntimeError(f"exit status {result.returncode}: {result.stderr}")
-    return result.returncode == 2 or bool(result.stderr.strip())
+    return result.returncode == 2 and declaration in result.stderr and not export_directory.with_suffix(".csv").exists()
 
 
 def write_omop_export(export_directory, visits, persons=("1,8507,1950",), deaths=()):
@@ -75,13 +75,17 @@ def check_product(work_directory):
         ),
         ("readmission to critical care", 581379, "1", ["2,1,{},2024-01-15,2024-01-22"]),
         ("seven nights under the emergency room concept", 8870, "1", ["2,1,{},2024-01-15,2024-01-22"]),
+        ("readmission under a local concept", 2000000001, "1", ["2,1,{},2024-01-15,2024-01-22"]),
     ]
     outcomes = []
     for index, (name, concept, expected, templates) in enumerate(cases):
         visits = [first_visit, *(row.format(9201 if IS_CONTROL else concept) + ",,,0" for row in templates)]
-        result, rows = derive_stays("omop", write_omop_export(work_directory / f"omop-{index}", visits))
+        export_directory = write_omop_export(work_directory / f"omop-{index}", visits)
+        result, rows = derive_stays("omop", export_directory)
+        if not IS_CONTROL and is_refusal(result, export_directory, f"--visit {concept}="):
+            result, rows = derive_stays("omop", export_directory, "--visit", f"{concept}=inpatient")
         actual = rows.get("1", {}).get("readmitted_30d")
-        is_correct = actual == expected or has_diagnostic(result) or str(concept) in result.stdout
+        is_correct = actual == expected
         outcomes.append(report_case(name, is_correct, f"readmitted_30d is {actual}, expected {expected}"))
     return outcomes
 

@@ -1,4 +1,4 @@
-"""A stay that ended in death or against advice must get no row, or `records derive` must report its code.
+"""A stay that ended in death or against advice must get no row, and an unknown code must be refused.
 
 Usage: unrecognized_discharge_codes.py PRODUCT_DIRECTORY [--control]
 Exit status: 0 if the product is correct, 1 if the bug shows, 2 otherwise.
@@ -29,20 +29,20 @@ def run_nareva(*arguments):
     )
 
 
-def derive_stays(export_format, export_directory, export_date="2025-12-31"):
+def derive_stays(export_format, export_directory, *declarations):
     """Returns the command's result, and the output rows by visit_id."""
     output_path = export_directory.with_suffix(".csv")
-    options = ["--export-date", export_date, "--no-elective-stays", "-o", output_path]
+    options = ["--export-date", "2025-12-31", "--no-elective-stays", "-o", output_path, *declarations]
     result = run_nareva("records", "derive", export_format, export_directory, *options)
     lines = output_path.read_text().splitlines() if result.returncode == 0 else []
     return result, {row["visit_id"]: row for row in csv.DictReader(lines)}
 
 
-def has_diagnostic(result):
-    """Returns whether the command refused its input, or printed a warning."""
+def is_refusal(result, export_directory, declaration):
+    """Returns whether the command wrote nothing, and named the declaration to add."""
     if result.returncode not in (0, 2):
         raise RuntimeError(f"exit status {result.returncode}: {result.stderr}")
-    return result.returncode == 2 or bool(result.stderr.strip())
+    return result.returncode == 2 and declaration in result.stderr and not export_directory.with_suffix(".csv").exists()
 
 
 def write_omop_export(export_directory, visits, persons=("1,8507,1950",), deaths=()):
@@ -117,20 +117,20 @@ def check_product(work_directory):
             create_clinical_resource("Condition", "e1", "I50.9"),
             create_clinical_resource("Procedure", "e1", "B2111ZZ"),
         ]
-        result, rows = derive_stays(
-            "fhir", write_fhir_export(work_directory / f"fhir-{index}", {"all.ndjson": resources})
-        )
+        _, rows = derive_stays("fhir", write_fhir_export(work_directory / f"fhir-{index}", {"all.ndjson": resources}))
         actual = {visit_id: row["died_30d"] for visit_id, row in rows.items()}
-        is_correct = actual == {"e1": "1"} or (not IS_CONTROL and has_diagnostic(result))
+        is_correct = actual == {"e1": "1"}
         outcomes.append(
             report_case(f"code 20 of {actual_system}", is_correct, f"died_30d is {actual}, expected e1: 1 only")
         )
-    for concept, listed_concept in [(40482021, 4021968), (32218, 4216643)]:
+    for concept, listed_concept in [(40482021, 4021968), (32218, 4216643), (2000000001, 4216643)]:
         actual_concept = listed_concept if IS_CONTROL else concept
         visits = ["1,1,9201,2024-01-01,2024-01-05,,,0", f"2,1,9201,2024-01-15,2024-01-18,,,{actual_concept}"]
-        result, rows = derive_stays("omop", write_omop_export(work_directory / f"omop-{concept}", visits))
-        is_reported = has_diagnostic(result) or str(concept) in result.stdout
-        is_correct = list(rows) == ["1"] or (not IS_CONTROL and is_reported)
+        export_directory = write_omop_export(work_directory / f"omop-{concept}", visits)
+        result, rows = derive_stays("omop", export_directory)
+        if actual_concept == 2000000001 and is_refusal(result, export_directory, f"--discharge {concept}="):
+            result, rows = derive_stays("omop", export_directory, "--discharge", f"{concept}=died")
+        is_correct = list(rows) == ["1"]
         outcomes.append(report_case(f"concept {actual_concept}", is_correct, f"rows {list(rows)}, expected ['1']"))
     return outcomes
 

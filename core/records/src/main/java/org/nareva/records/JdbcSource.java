@@ -8,6 +8,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Types;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -26,6 +27,9 @@ final class JdbcSource implements RowSource {
 
   /** Of a type of the database's own, whose Java class may not print its value. */
   private final BitSet printedFields = new BitSet();
+
+  /** Of instants, which the driver would print in this machine's time zone, without the offset. */
+  private final BitSet zonedFields = new BitSet();
 
   private final Connection connection;
   private final ResultSet rows;
@@ -59,7 +63,12 @@ final class JdbcSource implements RowSource {
       for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {
         names.add(rows.getMetaData().getColumnLabel(column));
         int sqlType = rows.getMetaData().getColumnType(column);
-        types.add(classifyType(sqlType, rows.getMetaData().getColumnTypeName(column)));
+        String typeName = rows.getMetaData().getColumnTypeName(column);
+        types.add(classifyType(sqlType, typeName));
+        zonedFields.set(
+            column - 1,
+            sqlType == Types.TIMESTAMP_WITH_TIMEZONE
+                || (sqlType == Types.TIMESTAMP && typeName.equals("timestamptz")));
         printedFields.set(
             column - 1, sqlType == Types.OTHER || sqlType == Types.CLOB || sqlType == Types.NCLOB);
       }
@@ -112,6 +121,9 @@ final class JdbcSource implements RowSource {
   private @Nullable Object readValue(int column) throws SQLException {
     if (!types.get(column - 1).isReadable()) {
       return null;
+    }
+    if (zonedFields.get(column - 1)) {
+      return rows.getObject(column, OffsetDateTime.class);
     }
     Object value = printedFields.get(column - 1) ? rows.getString(column) : rows.getObject(column);
     return value instanceof Array array ? array.getArray() : value;

@@ -35,6 +35,10 @@ public final class TextTable implements Closeable {
     }
   }
 
+  public boolean hasColumn(String name) {
+    return normalizedNames.contains(CellText.normalizeColumnName(name));
+  }
+
   /** Returns the index of the first of {@code names} that the table has. */
   public int findColumn(String... names) throws InvalidRecordsException {
     for (String candidate : names) {

@@ -160,9 +160,18 @@ class PostgresImportTest {
         new OmopRecipe(
             cdmUrl,
             table -> new RecordsInput.Query(cdmUrl, "SELECT * FROM " + table, "site", PASSWORD),
-            List.of("ELECTIVE"));
+            RecipesTest.createOptions("ELECTIVE"));
     assertThat(RecipesTest.deriveRows(recipe, new ArrayList<>()))
         .isEqualTo(RecipesTest.EXPECTED_ROWS);
+  }
+
+  @Test
+  void readsAnInstantWithItsOffset() throws IOException {
+    String sql = "SELECT timestamptz '2024-02-05 00:00+01' AS start_date";
+    var query = new RecordsInput.Query(url, sql, "site", PASSWORD);
+    try (var table = new TextTable("visits", query, List.of())) {
+      assertThat(table.readRow().cells()).containsExactly("2024-02-04T23:00Z");
+    }
   }
 
   @Test

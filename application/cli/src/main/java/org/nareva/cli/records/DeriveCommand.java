@@ -7,16 +7,22 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.nareva.cli.common.CsvOutput;
 import org.nareva.cli.common.Output;
 import org.nareva.records.recipes.FhirRecipe;
 import org.nareva.records.recipes.OmopRecipe;
 import org.nareva.records.recipes.Recipe;
+import org.nareva.records.recipes.RecipeOptions;
+import org.nareva.records.recipes.RecipeOptions.CodedField;
 import org.nareva.records.recipes.StayTable;
 import org.nareva.storage.OutputFiles;
 import picocli.CommandLine.Command;
@@ -73,11 +79,55 @@ final class DeriveCommand implements Callable<Integer> {
       names = "--elective",
       paramLabel = "VALUE",
       description =
-          "A further value that marks a planned visit: OMOP's visit_source_value or admitted_from_source_value, or a code of FHIR's Encounter.priority or type.")
+          "A further value that marks a planned visit: OMOP's visit_source_value, visit_source_concept_id or admitted_from_source_value, or a code of FHIR's Encounter.priority or type.")
   List<String> electiveValues = new ArrayList<>();
 
   @Option(names = "--no-elective-stays", description = "The hospital has no planned stays.")
   boolean hasNoElectiveStays;
+
+  @Option(
+      names = "--visit",
+      paramLabel = "CODE=MEANING",
+      description =
+          "What a visit concept or an encounter class means: inpatient, emergency or other.")
+  Map<String, String> visitCodes = new HashMap<>();
+
+  @Option(
+      names = "--discharge",
+      paramLabel = "CODE=MEANING",
+      description =
+          "What a discharge code means: died, against-advice, transfer, not-ended, other or unstated.")
+  Map<String, String> dischargeCodes = new HashMap<>();
+
+  @Option(
+      names = "--sex",
+      paramLabel = "CODE=MEANING",
+      description = "What a gender code means: male, female or unknown.")
+  Map<String, String> sexCodes = new HashMap<>();
+
+  @Option(
+      names = "--status",
+      paramLabel = "CODE=MEANING",
+      description = "What a FHIR status means: valid, open or void.")
+  Map<String, String> statusCodes = new HashMap<>();
+
+  @Option(
+      names = "--priority",
+      paramLabel = "CODE=MEANING",
+      description = "What a code of FHIR's Encounter.priority means: elective or other.")
+  Map<String, String> priorityCodes = new HashMap<>();
+
+  @Option(
+      names = "--time-zone",
+      paramLabel = "ZONE",
+      description = "The hospital's time zone, such as Europe/Berlin, for times with an offset.")
+  @Nullable ZoneId timeZone;
+
+  @Option(
+      names = "--allow-absent-references",
+      description =
+          "The export omits rows on purpose that others refer to, but has every inpatient and emergency visit of its period.")
+  boolean allowsAbsentReferences;
 
   @Mixin DatabaseOptions database;
 
@@ -110,17 +160,28 @@ final class DeriveCommand implements Callable<Integer> {
   }
 
   private Recipe createRecipe() {
+    var options =
+        new RecipeOptions(
+            electiveValues,
+            Map.of(
+                CodedField.VISIT, visitCodes,
+                CodedField.DISCHARGE, dischargeCodes,
+                CodedField.SEX, sexCodes,
+                CodedField.STATUS, statusCodes,
+                CodedField.PRIORITY, priorityCodes),
+            timeZone,
+            allowsAbsentReferences);
     boolean isDatabase = source.startsWith("jdbc:");
     if (isDatabase && format == Format.OMOP) {
       return new OmopRecipe(
-          source, table -> database.createQuery(source, "SELECT * FROM " + table), electiveValues);
+          source, table -> database.createQuery(source, "SELECT * FROM " + table), options);
     }
     if (isDatabase || database.isGiven()) {
       throw new IllegalArgumentException(
           "a JDBC URL needs the format omop, and --user and --password-file need both");
     }
     return format == Format.OMOP
-        ? OmopRecipe.createForDirectory(Path.of(source), electiveValues)
-        : new FhirRecipe(Path.of(source), electiveValues);
+        ? OmopRecipe.createForDirectory(Path.of(source), options)
+        : new FhirRecipe(Path.of(source), options);
   }
 }

@@ -1,53 +1,28 @@
 package org.nareva.records.recipes;
 
-import java.io.BufferedInputStream;
+import static org.nareva.records.recipes.FhirJson.getText;
+
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.FileVisitOption;
-import java.nio.file.FileVisitResult;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Locale;
-import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.nareva.records.GzipInput;
+import org.jspecify.annotations.Nullable;
 import org.nareva.records.InvalidRecordsException;
 import org.nareva.records.recipes.FactStore.CodeKind;
-import org.nareva.records.recipes.Visit.Discharge;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.databind.DeserializationFeature;
+import org.nareva.records.recipes.FactStore.FactKind;
+import org.nareva.records.recipes.FhirCodes.Status;
+import org.nareva.records.recipes.VisitCollector.SourceVisit;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Reads the patients, encounters, conditions and procedures of a FHIR R4 bulk export. */
 public final class FhirRecipe extends Recipe {
-  private static final JsonMapper MAPPER =
-      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).build();
-
-  /** The type and id in a relative, absolute or versioned reference. */
-  private static final Pattern REFERENCE =
-      Pattern.compile("(?:^|/)([A-Z][A-Za-z]+/[^/?]+)(?:/_history/[^/]+)?$");
-
-  /** The statuses of an encounter, condition or procedure that did not happen. */
-  private static final Set<String> VOID_STATUSES =
-      Set.of("entered-in-error", "cancelled", "planned", "not-done", "preparation", "refuted");
-
-  private static final Set<String> OPEN_STATUSES =
-      Set.of("arrived", "triaged", "in-progress", "onleave");
-
   private final Path directory;
-  private final List<String> electiveValues;
 
-  public FhirRecipe(Path directory, List<String> electiveValues) {
+  public FhirRecipe(Path directory, RecipeOptions options) {
+    super(options);
     this.directory = directory;
-    this.electiveValues = List.copyOf(electiveValues);
   }
 
   @Override
@@ -55,211 +30,211 @@ public final class FhirRecipe extends Recipe {
     return directory.toString();
   }
 
-  private List<Path> listExportFiles() throws IOException {
-    List<Path> files = new ArrayList<>();
-    var visitor =
-        new SimpleFileVisitor<Path>() {
-          @Override
-          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-            if (file.toString().matches("(?is).*\\.(?:ndjson|jsonl)(?:\\.gz)?")) {
-              files.add(file);
-            }
-            return FileVisitResult.CONTINUE;
-          }
-
-          @Override
-          public FileVisitResult visitFileFailed(Path path, IOException failure)
-              throws IOException {
-            // Every ext4 volume has this directory, and only root can read it.
-            return path.endsWith("lost+found")
-                ? FileVisitResult.CONTINUE
-                : super.visitFileFailed(path, failure);
-          }
-        };
-    Files.walkFileTree(directory, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, visitor);
-    return files.stream().sorted().toList();
-  }
-
+  /** Only an export that repeats or deletes a resource is read twice. */
   @Override
-  void readFacts(FactStore store) throws IOException {
-    List<Path> files = listExportFiles();
-    if (files.isEmpty()) {
-      throw new InvalidRecordsException(directory, "the directory has no .ndjson file");
+  List<String> readFacts(FactStore store, int exportDay) throws IOException {
+    var export = new BulkExport(directory);
+    var versions = new ResourceVersions(getName(), store.getDatabase());
+    var pass = new Pass(store, exportDay, versions, new BitSet());
+    export.readResources(pass);
+    BitSet staleIndices = versions.findStaleIndices();
+    List<String> lines = new ArrayList<>();
+    if (!staleIndices.isEmpty()) {
+      store.clearFacts();
+      pass = new Pass(store, exportDay, null, staleIndices);
+      export.readResources(pass);
+      lines.add(
+          "Ignored %d repeated, outdated or deleted resources."
+              .formatted(staleIndices.cardinality()));
     }
-    for (Path file : files) {
-      readFile(store, file);
-    }
+    requireNoProblems(Stream.of(pass.visits.listProblems(), pass.codes.listProblems()));
+    lines.addAll(pass.visits.describeCounts());
+    lines.addAll(
+        FactChecks.checkAbsentReferences(
+            getName(),
+            options.allowsAbsentReferences(),
+            versions.countAbsentDiagnoses(),
+            "resources that Encounter.diagnosis refers to"));
+    return lines;
   }
 
-  private void readFile(FactStore store, Path file) throws IOException {
-    boolean isCompressed = file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
-    long line = 1;
-    try (InputStream input = new BufferedInputStream(Files.newInputStream(file));
-        JsonParser parser =
-            MAPPER.createParser(isCompressed ? new GzipInput(file, input) : input)) {
-      while (parser.nextToken() != null) {
-        line = parser.currentTokenLocation().getLineNr();
-        addResource(store, MAPPER.readTree(parser), file.toString(), line);
+  /** One reading of the export. */
+  private final class Pass implements BulkExport.ResourceHandler {
+    final FhirCodes codes = new FhirCodes(options);
+    final VisitCollector visits;
+    private final Dates dates = new Dates(options.timeZone());
+    private final FactStore store;
+    private final @Nullable ResourceVersions versions;
+    private final BitSet staleIndices;
+    private int nextIndex;
+
+    /** {@code versions} records each resource, unless it is null. */
+    Pass(FactStore store, int exportDay, @Nullable ResourceVersions versions, BitSet staleIndices) {
+      this.store = store;
+      this.versions = versions;
+      this.staleIndices = staleIndices;
+      visits =
+          new VisitCollector(store, codes.classes, dates, "period.start", "period.end", exportDay);
+    }
+
+    @Override
+    public void handleResource(String type, JsonNode resource, String source, long line)
+        throws IOException {
+      if (type.equals("Bundle")) {
+        addDeletions(resource);
+        return;
       }
-    } catch (JacksonException e) {
-      // Jackson's message can quote the record.
-      throw e.getCause() instanceof IOException cause
-          ? cause
-          : new InvalidRecordsException(
-              file.toString(), line, "the JSON is invalid or incomplete, in or after this line");
+      int index = nextIndex++;
+      if (staleIndices.get(index)) {
+        return;
+      }
+      String id = getText(resource, "id");
+      String name = type + "/" + id;
+      switch (type) {
+        case "Patient" -> addPatient(id, resource, source, line);
+        case "Encounter" -> addEncounter(id, resource, source, line);
+        default ->
+            addCodes(
+                resource,
+                parseSubject(resource, source, line),
+                FhirJson.parseEncounterId(resource.path("encounter")),
+                name);
+      }
+      long factHash = store.takeFactHash();
+      if (versions != null && !id.isEmpty()) {
+        versions.addResource(name, index, resource, factHash);
+      }
     }
-  }
 
-  private void addResource(FactStore store, JsonNode resource, String source, long line)
-      throws IOException {
-    switch (getText(resource, "/resourceType")) {
-      case "Condition" -> addCodes(store, resource, CodeKind.DIAGNOSIS);
-      case "Procedure" -> addCodes(store, resource, CodeKind.PROCEDURE);
-      case "Patient" -> {
-        String patient = getText(resource, "/id");
-        try {
-          addPatient(store, patient, resource);
-        } catch (InvalidFactException e) {
-          store.skipPatient(patient, source, line, e);
+    private void addDeletions(JsonNode bundle) throws IOException {
+      for (JsonNode entry : bundle.path("entry")) {
+        int index = nextIndex++;
+        String name = FhirJson.parseUrl(getText(entry.path("request"), "url"));
+        String id = name.substring(name.indexOf('/') + 1);
+        if (name.startsWith("Encounter/")) {
+          store.addVisitId(id);
+        } else if (name.startsWith("Patient/") && !staleIndices.get(index)) {
+          store.addDeletedPerson(id);
+        }
+        if (versions != null) {
+          versions.addDeletion(name, index, bundle);
         }
       }
-      case "Encounter" -> addEncounter(store, resource, source, line);
-      case "", "Bundle" ->
-          throw new InvalidRecordsException(
-              source, line, "expected a resource with a resourceType other than Bundle");
-      default -> {}
+      store.takeFactHash();
     }
-  }
 
-  private static void addPatient(FactStore store, String patient, JsonNode resource)
-      throws IOException, InvalidFactException {
-    for (JsonNode link : resource.path("link")) {
-      String other = parseId(link.path("other"), "Patient");
-      switch (other.isEmpty() ? "" : getText(link, "/type")) {
-        case "replaced-by" -> store.addAlias(patient, other);
-        case "replaces" -> store.addAlias(other, patient);
-        default -> {}
-      }
-    }
-    String gender = getText(resource, "/gender");
-    store.addPerson(
-        patient,
-        Dates.parseYear(getText(resource, "/birthDate"), "birthDate"),
-        gender.equals("male") || gender.equals("female") ? gender : "");
-    String death = getText(resource, "/deceasedDateTime");
-    if (!death.isEmpty() || getText(resource, "/deceasedBoolean").equals("true")) {
-      // FHIR permits a year or a month alone.
-      store.addDeath(
-          patient, death.length() < 10 ? null : Dates.parseDay(death, "deceasedDateTime"));
-    }
-  }
-
-  private void addEncounter(FactStore store, JsonNode resource, String source, long line)
-      throws IOException {
-    if (resource.path("class").isArray()) {
-      throw new InvalidRecordsException(source, line, "class is a list, as in FHIR R5; export R4");
-    }
-    String encounterClass = getText(resource, "/class/code");
-    if (isVoid(resource) || !Set.of("IMP", "ACUTE", "EMER").contains(encounterClass)) {
-      return;
-    }
-    String patient = parseId(resource.path("subject"), "Patient");
-    if (patient.isEmpty()) {
-      throw new InvalidRecordsException(source, line, "subject.reference is not Patient/ID");
-    }
-    try {
-      int startDay = Dates.parseDay(getText(resource, "/period/start"), "period.start");
-      if (encounterClass.equals("EMER")) {
-        store.addEmergency(patient, startDay);
-      } else {
-        addVisit(store, patient, startDay, resource);
-      }
-    } catch (InvalidFactException e) {
-      store.skipPatient(patient, source, line, e);
-    }
-  }
-
-  private void addVisit(FactStore store, String patient, int startDay, JsonNode resource)
-      throws IOException, InvalidFactException {
-    String id = getText(resource, "/id");
-    // An open encounter's end is only the expected one.
-    boolean isOpen = OPEN_STATUSES.contains(getText(resource, "/status"));
-    store.addVisit(
-        patient,
-        id,
-        startDay,
-        isOpen ? null : Dates.parseOptionalDay(getText(resource, "/period/end"), "period.end"),
-        isElective(resource),
-        convertDischarge(resource.at("/hospitalization/dischargeDisposition")));
-    for (JsonNode diagnosis : resource.path("diagnosis")) {
-      store.addLink(patient, id, parseReference(diagnosis.path("condition")));
-    }
-  }
-
-  private boolean isElective(JsonNode encounter) {
-    List<String> priorities = listCodes(encounter.path("priority"));
-    return priorities.contains("EL")
-        || Stream.concat(priorities.stream(), listCodes(encounter.path("type")).stream())
-            .anyMatch(code -> electiveValues.stream().anyMatch(code::equalsIgnoreCase));
-  }
-
-  /** Understands HL7's discharge dispositions, and the NUBC's status codes that US Core uses. */
-  private static Discharge convertDischarge(JsonNode disposition) {
-    Discharge discharge = Discharge.UNSTATED;
-    for (JsonNode coding : disposition.path("coding")) {
-      String prefix = getText(coding, "/system").contains("nubc.org") ? "nubc-" : "";
-      switch (prefix + getText(coding, "/code")) {
-        case "exp", "nubc-20", "nubc-40", "nubc-41", "nubc-42" -> {
-          return Discharge.DIED;
+    private void addPatient(String patient, JsonNode resource, String source, long line)
+        throws IOException {
+      for (JsonNode link : resource.path("link")) {
+        String other = FhirJson.parsePatientId(link.path("other"));
+        switch (other.isEmpty() ? "" : getText(link, "type")) {
+          case "replaced-by" -> store.addAlias(patient, other);
+          case "replaces" -> store.addAlias(other, patient);
+          default -> {}
         }
-        case "aadvice", "nubc-07" -> discharge = Discharge.AGAINST_ADVICE;
-        case "other-hcf", "nubc-02", "nubc-66", "nubc-82" -> discharge = Discharge.TRANSFER;
-        default -> discharge = discharge == Discharge.UNSTATED ? Discharge.OTHER : discharge;
+      }
+      try {
+        store.addPerson(
+            patient,
+            Dates.parseYear(getText(resource, "birthDate"), "birthDate"),
+            codes.classifySex(resource));
+      } catch (InvalidFactException e) {
+        store.skipPatient(patient, FactKind.OTHER, source, line, e);
+      }
+      try {
+        String death = getText(resource, "deceasedDateTime");
+        String flag = getText(resource, "deceasedBoolean");
+        if (!List.of("", "true", "false").contains(flag)) {
+          throw new InvalidFactException("deceasedBoolean is neither true nor false");
+        }
+        // The last one says why the date is absent.
+        if (!death.isEmpty() || flag.equals("true") || resource.has("_deceasedDateTime")) {
+          store.addDeath(patient, dates.parseDeath(death, "deceasedDateTime"));
+        }
+      } catch (InvalidFactException e) {
+        store.skipPatient(patient, FactKind.DEATH, source, line, e);
       }
     }
-    return discharge;
-  }
 
-  private static void addCodes(FactStore store, JsonNode resource, CodeKind kind)
-      throws IOException {
-    if (isVoid(resource)) {
-      return;
+    private void addEncounter(String id, JsonNode resource, String source, long line)
+        throws IOException {
+      JsonNode encounterClass = resource.path("class");
+      if (!encounterClass.isMissingNode()
+          && !encounterClass.isNull()
+          && (!encounterClass.isObject() || encounterClass.has("coding"))) {
+        throw new InvalidRecordsException(source, line, "class is not one Coding; export R4");
+      }
+      store.addVisitId(id);
+      Status status = codes.classifyStatus(resource);
+      if (status == Status.VOID) {
+        return;
+      }
+      String code = getText(encounterClass, encounterClass.has("code") ? "code" : "display");
+      VisitKind kind = codes.classes.findMeaning(code);
+      boolean isInpatient = kind != null && kind.isInpatient();
+      String patient = FhirJson.parsePatientId(resource.path("subject"));
+      if (patient.isEmpty() && (isInpatient || kind == VisitKind.EMERGENCY)) {
+        throw new InvalidRecordsException(source, line, "subject.reference is not Patient/ID");
+      }
+      JsonNode period = resource.path("period");
+      visits.addVisit(
+          new SourceVisit(
+              patient,
+              id,
+              FhirJson.parseEncounterId(resource.path("partOf")),
+              code,
+              getText(period, "start"),
+              status == Status.OPEN ? "" : getText(period, "end"),
+              () -> codes.isElective(resource),
+              codes.classifyDischarge(resource)),
+          source,
+          line);
+      if (isInpatient) {
+        addDiagnoses(patient, id, resource);
+      }
     }
-    String patient = parseId(resource.path("subject"), "Patient");
-    String visit = parseId(resource.path("encounter"), "Encounter");
-    String reference = getText(resource, "/resourceType") + "/" + getText(resource, "/id");
-    for (String code : listCodes(resource.path("code"))) {
-      store.addCode(patient, visit, kind, code, reference);
+
+    private void addDiagnoses(String patient, String visit, JsonNode encounter) throws IOException {
+      for (JsonNode diagnosis : encounter.path("diagnosis")) {
+        String target = FhirJson.parseReference(diagnosis.path("condition"), "Condition");
+        if (target.startsWith("#")) {
+          for (JsonNode contained : encounter.path("contained")) {
+            if (getText(contained, "id").equals(target.substring(1))) {
+              addCodes(contained, patient, visit, null);
+            }
+          }
+        } else if (!target.isEmpty()) {
+          store.addLink(patient, visit, target);
+        }
+      }
     }
-  }
 
-  private static boolean isVoid(JsonNode resource) {
-    return VOID_STATUSES.contains(getText(resource, "/status"))
-        || listCodes(resource.path("verificationStatus")).stream()
-            .anyMatch(VOID_STATUSES::contains);
-  }
+    private void addCodes(JsonNode resource, String patient, String visit, @Nullable String name)
+        throws IOException {
+      if (codes.classifyStatus(resource) == Status.VOID) {
+        return;
+      }
+      CodeKind kind =
+          getText(resource, "resourceType").equals("Procedure")
+              ? CodeKind.PROCEDURE
+              : CodeKind.DIAGNOSIS;
+      List<String> resourceCodes = FhirJson.listCodes(resource.path("code"));
+      for (String code : resourceCodes.isEmpty() ? List.of("") : resourceCodes) {
+        store.addCode(patient, visit, kind, code, name);
+      }
+    }
 
-  /** Returns the codes of a CodeableConcept, or of a list of them. */
-  private static List<String> listCodes(JsonNode concepts) {
-    return (concepts.isArray() ? concepts.valueStream() : Stream.of(concepts))
-        .flatMap(concept -> concept.path("coding").valueStream())
-        .map(coding -> getText(coding, "/code"))
-        .toList();
-  }
-
-  /** Returns empty text unless {@code reference} names a resource of that type. */
-  private static String parseId(JsonNode reference, String type) {
-    String target = parseReference(reference);
-    return target.startsWith(type + "/") ? target.substring(type.length() + 1) : "";
-  }
-
-  private static String parseReference(JsonNode reference) {
-    Matcher matcher = REFERENCE.matcher(getText(reference, "/reference"));
-    return matcher.find() ? matcher.group(1) : "";
-  }
-
-  private static String getText(JsonNode node, String pointer) {
-    JsonNode value = node.at(pointer);
-    return value.isValueNode() && !value.isNull() ? value.asString().strip() : "";
+    /** Returns empty text for a group. */
+    private static String parseSubject(JsonNode resource, String source, long line)
+        throws InvalidRecordsException {
+      JsonNode subject = resource.path("subject");
+      String patient = FhirJson.parsePatientId(subject);
+      if (patient.isEmpty()
+          && resource.has("encounter")
+          && !FhirJson.parseReference(subject, "Patient").startsWith("Group/")) {
+        throw new InvalidRecordsException(source, line, "subject.reference is not Patient/ID");
+      }
+      return patient;
+    }
   }
 }

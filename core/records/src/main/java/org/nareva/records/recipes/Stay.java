@@ -2,28 +2,42 @@ package org.nareva.records.recipes;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.nareva.records.recipes.Visit.Discharge;
 
 /** Consecutive visits, between which the patient did not go home. */
 record Stay(List<Visit> visits) {
+  /**
+   * Of the visits that end on a stay's last day, one that also begins on it follows the others.
+   * Otherwise the longest contains the others, and has the hospital's discharge.
+   */
   private static final Comparator<Visit> BY_END =
       Comparator.comparingInt(Visit::getLastKnownDay)
           .thenComparing(visit -> visit.discharge() != Discharge.UNSTATED)
-          .thenComparingInt(Visit::startDay)
+          .thenComparing(visit -> visit.startDay() == visit.getLastKnownDay())
+          .thenComparing(visit -> visit.discharge() == Discharge.AGAINST_ADVICE)
+          .thenComparingInt(visit -> -visit.startDay())
           .thenComparing(Visit::discharge);
+
+  private static final int MAX_PART_DEPTH = 16;
 
   /** Joins a visit that begins by the day of a discharge, or on the day after a transfer. */
   static List<Stay> mergeVisits(List<Visit> visits) {
+    Map<String, Visit> visitsById = new HashMap<>();
+    visits.forEach(visit -> visitsById.put(visit.id(), visit));
     List<Stay> stays = new ArrayList<>();
     Visit last = null;
     for (Visit visit :
         visits.stream()
-            .sorted(Comparator.comparingInt(Visit::startDay).thenComparing(Visit::id))
+            .map(part -> alignWithRoot(part, findRoot(part, visitsById)))
+            .sorted(
+                Comparator.comparingInt(Visit::startDay)
+                    .thenComparing(part -> !part.parentId().isEmpty())
+                    .thenComparing(Visit::id))
             .toList()) {
-      if (last == null
-          || visit.startDay()
-              > last.getLastKnownDay() + (last.discharge() == Discharge.TRANSFER ? 1 : 0)) {
+      if (last == null || visit.startDay() > getLastJoiningDay(last)) {
         stays.add(new Stay(new ArrayList<>()));
         last = visit;
       }
@@ -48,7 +62,8 @@ record Stay(List<Visit> visits) {
   /** A ward's visit without an end does not keep a stay open that has a later discharge. */
   boolean hasEnded() {
     int endDay = getEndDay();
-    return visits.stream().noneMatch(visit -> visit.endDay() == null && visit.startDay() == endDay);
+    return getDischarge() != Discharge.NOT_ENDED
+        && visits.stream().noneMatch(visit -> visit.endDay() == null && visit.startDay() == endDay);
   }
 
   /** A planned transfer does not make an unplanned admission elective. */
@@ -59,5 +74,43 @@ record Stay(List<Visit> visits) {
 
   private Visit getLastVisit() {
     return visits.stream().max(BY_END).orElseThrow();
+  }
+
+  private static int getLastJoiningDay(Visit visit) {
+    boolean isContinued =
+        visit.discharge() == Discharge.TRANSFER || visit.discharge() == Discharge.NOT_ENDED;
+    return visit.getLastKnownDay() + (isContinued ? 1 : 0);
+  }
+
+  private static Visit findRoot(Visit part, Map<String, Visit> visitsById) {
+    Visit root = part;
+    for (int depth = 0; depth < MAX_PART_DEPTH; depth++) {
+      root = visitsById.getOrDefault(root.parentId(), root);
+    }
+    return root;
+  }
+
+  /** Gives a part the days of {@code root}, whose discharge only a graver one can replace. */
+  private static Visit alignWithRoot(Visit part, Visit root) {
+    boolean isContained =
+        !root.id().equals(part.id())
+            && part.startDay() >= root.startDay()
+            && (root.endDay() == null || part.startDay() <= root.endDay());
+    if (!isContained || part.discharge() == Discharge.DIED) {
+      return part;
+    }
+    boolean keepsDischarge =
+        part.getLastKnownDay() >= root.getLastKnownDay()
+            && (root.discharge() == Discharge.UNSTATED
+                || part.discharge() == Discharge.AGAINST_ADVICE);
+    return new Visit(
+        part.id(),
+        part.parentId(),
+        root.startDay(),
+        root.endDay(),
+        part.isElective() && part.startDay() == root.startDay(),
+        keepsDischarge ? part.discharge() : Discharge.UNSTATED,
+        part.diagnoses(),
+        part.procedures());
   }
 }

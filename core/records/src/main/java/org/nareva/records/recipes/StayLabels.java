@@ -32,7 +32,7 @@ final class StayLabels {
   /**
    * A stay that becomes a record.
    *
-   * @param hasDied null if a death without a date may have followed this stay
+   * @param hasDied null if a death without an exact date may have followed this stay
    */
   record Labelled(
       Stay stay,
@@ -49,32 +49,38 @@ final class StayLabels {
     List<Stay> stays =
         Stay.mergeVisits(
             patient.visits().stream().filter(visit -> visit.startDay() <= exportDay).toList());
-    Integer deathDay = findDeathDay(patient, stays);
+    Death death = findDeath(patient, stays);
     List<Result> results = new ArrayList<>();
     for (int index = 0; index < stays.size(); index++) {
-      Exclusion exclusion = findExclusion(stays.get(index), deathDay, exportDay);
-      results.add(exclusion != null ? exclusion : labelStay(patient, stays, index, deathDay));
+      Exclusion exclusion = findExclusion(stays.get(index), death, exportDay);
+      results.add(exclusion != null ? exclusion : labelStay(patient, stays, index, death));
     }
     return results;
   }
 
-  private static @Nullable Integer findDeathDay(Patient patient, List<Stay> stays) {
-    Integer deathDay = patient.deathDay();
+  /** Any visit's discharge can state the death, since a later one may be an organ donor's. */
+  private static @Nullable Death findDeath(Patient patient, List<Stay> stays) {
+    Death death = patient.death();
     for (Stay stay : stays) {
-      if (stay.getDischarge() == Discharge.DIED
-          && (deathDay == null || stay.getEndDay() < deathDay)) {
-        deathDay = stay.getEndDay();
+      for (Visit visit : stay.visits()) {
+        Integer endDay = visit.endDay();
+        if (visit.discharge() == Discharge.DIED
+            && endDay != null
+            && (death == null || endDay <= death.latestDay())) {
+          death = Death.createOnDay(endDay);
+        }
       }
     }
-    return deathDay;
+    return death;
   }
 
   private static @Nullable Exclusion findExclusion(
-      Stay stay, @Nullable Integer deathDay, int exportDay) {
+      Stay stay, @Nullable Death death, int exportDay) {
     if (!stay.hasEnded() || stay.getEndDay() > exportDay) {
       return Exclusion.NOT_ENDED;
     }
-    if (deathDay != null && deathDay <= stay.getEndDay()) {
+    if ((death != null && death.latestDay() <= stay.getEndDay())
+        || stay.visits().stream().anyMatch(visit -> visit.discharge() == Discharge.DIED)) {
       return Exclusion.DIED;
     }
     return switch (stay.getDischarge()) {
@@ -86,19 +92,27 @@ final class StayLabels {
   }
 
   private static Labelled labelStay(
-      Patient patient, List<Stay> stays, int index, @Nullable Integer deathDay) {
+      Patient patient, List<Stay> stays, int index, @Nullable Death death) {
     Stay stay = stays.get(index);
     int startDay = stay.getStartDay();
     int lastFollowUpDay = stay.getEndDay() + FOLLOW_UP_DAYS;
     Stay next = index + 1 < stays.size() ? stays.get(index + 1) : null;
-    Boolean hasDied = deathDay != null && deathDay <= lastFollowUpDay;
-    if (deathDay == null && patient.isDead() && stays.getLast().getEndDay() <= lastFollowUpDay) {
+    Boolean hasDied = death != null && death.latestDay() <= lastFollowUpDay;
+    if (death != null
+        && !hasDied
+        && Math.max(death.earliestDay(), stays.getLast().getEndDay()) <= lastFollowUpDay) {
       hasDied = null;
     }
     return new Labelled(
         stay,
         countRecentDays(stays.stream().map(Stay::getStartDay).toList(), startDay),
-        countRecentDays(patient.emergencyDays(), startDay),
+        countRecentDays(
+            patient.emergencies().stream()
+                // One that lasts until the admission is its beginning.
+                .filter(emergency -> emergency.endDay() < startDay)
+                .map(Patient.Emergency::startDay)
+                .toList(),
+            startDay),
         next != null && next.getStartDay() <= lastFollowUpDay && !next.isElective(),
         hasDied);
   }

@@ -36,12 +36,17 @@ public final class StayTable {
           "readmitted_30d",
           "died_30d");
 
+  /** A higher or negative age comes from a placeholder for the year of birth. */
+  private static final int MAX_AGE = 122;
+
   private final int exportDay;
   private final boolean hasNoElectiveStays;
   private final Consumer<String> messages;
   private final Map<Exclusion, Long> exclusionCounts = new EnumMap<>(Exclusion.class);
-  private long patientCount;
-  private long skippedPatientCount;
+  private final List<String> sourceCounts = new ArrayList<>();
+  private long unknownAgeCount;
+  private long unknownSexCount;
+  private long undiagnosedCount;
   private long recordCount;
   private long readmissionCount;
   private long electiveVisitCount;
@@ -56,9 +61,11 @@ public final class StayTable {
   /** Passes on the header and the records. After an exception, they must be discarded. */
   public void writeRows(Recipe recipe, Consumer<List<String>> rows) throws IOException {
     try (var store = new FactStore(recipe.getName(), messages)) {
-      recipe.readFacts(store);
+      sourceCounts.addAll(recipe.readFacts(store, exportDay));
       rows.accept(COLUMNS);
-      skippedPatientCount = store.visitPatients(patient -> writePatient(patient, rows));
+      sourceCounts.addAll(
+          store.visitPatients(
+              recipe.options.allowsAbsentReferences(), patient -> writePatient(patient, rows)));
     }
     String problem = findSystematicProblem();
     if (problem != null) {
@@ -74,17 +81,14 @@ public final class StayTable {
     exclusionCounts.forEach(
         (exclusion, count) ->
             lines.add("Omitted %d stays that %s.".formatted(count, exclusion.description)));
-    if (skippedPatientCount > 0) {
-      lines.add("Skipped %d patients with an invalid value.".formatted(skippedPatientCount));
-    }
+    lines.add(
+        "Of the written stays, %d have no diagnosis, %d no age and %d no sex."
+            .formatted(undiagnosedCount, unknownAgeCount, unknownSexCount));
+    lines.addAll(sourceCounts);
     return lines;
   }
 
   private @Nullable String findSystematicProblem() {
-    long totalCount = patientCount + skippedPatientCount;
-    if ((skippedPatientCount > 5 || recordCount == 0) && skippedPatientCount * 10 > totalCount) {
-      return "%d of %d patients have an invalid value".formatted(skippedPatientCount, totalCount);
-    }
     if (recordCount == 0) {
       return "no inpatient stay ended in a discharge 30 days or more before --export-date";
     }
@@ -96,7 +100,6 @@ public final class StayTable {
   }
 
   private void writePatient(Patient patient, Consumer<List<String>> rows) {
-    patientCount++;
     electiveVisitCount += patient.visits().stream().filter(Visit::isElective).count();
     for (StayLabels.Result result : StayLabels.labelStays(patient, exportDay)) {
       switch (result) {
@@ -110,20 +113,26 @@ public final class StayTable {
     }
   }
 
-  private static List<String> formatRow(Patient patient, Labelled labelled) {
+  private List<String> formatRow(Patient patient, Labelled labelled) {
     Stay stay = labelled.stay();
     int admissionYear = LocalDate.ofEpochDay(stay.getStartDay()).getYear();
+    int age = patient.birthYear() == null ? -1 : admissionYear - patient.birthYear();
+    boolean hasAge = age >= 0 && age <= MAX_AGE;
+    String diagnoses = formatCodes(stay, Visit::diagnoses);
+    unknownAgeCount += hasAge ? 0 : 1;
+    unknownSexCount += patient.sex().isEmpty() ? 1 : 0;
+    undiagnosedCount += diagnoses.isEmpty() ? 1 : 0;
     return List.of(
         hashPatientId(patient.id()),
         stay.visits().getFirst().id(),
         LocalDate.ofEpochDay(stay.getEndDay()).toString(),
-        patient.birthYear() == null ? "" : Integer.toString(admissionYear - patient.birthYear()),
+        hasAge ? Integer.toString(age) : "",
         patient.sex(),
         formatBoolean(stay.isElective()),
         Integer.toString(stay.getEndDay() - stay.getStartDay()),
         Integer.toString(labelled.priorStayCount()),
         Integer.toString(labelled.priorEmergencyCount()),
-        formatCodes(stay, Visit::diagnoses),
+        diagnoses,
         formatCodes(stay, Visit::procedures),
         formatBoolean(labelled.isReadmitted()),
         formatBoolean(labelled.hasDied()));

@@ -6,10 +6,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * An acute inpatient visit. Days count from 1970-01-01, in the hospital's calendar.
  *
+ * @param parentId the visit of which this is a part, such as one on a ward, or empty
  * @param endDay null if the visit has not ended
  */
 record Visit(
     String id,
+    String parentId,
     int startDay,
     @Nullable Integer endDay,
     boolean isElective,
@@ -19,6 +21,9 @@ record Visit(
   /** Of two visits with the same days, the later constant applies. */
   enum Discharge {
     UNSTATED,
+
+    /** The patient is still in the hospital, as on an interim bill. */
+    NOT_ENDED,
     TRANSFER,
     OTHER,
     AGAINST_ADVICE,

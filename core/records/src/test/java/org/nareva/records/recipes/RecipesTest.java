@@ -11,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
@@ -125,7 +126,7 @@ public class RecipesTest {
         "fhir/Encounter.ndjson",
         "(\"id\":\"14\".*)Patient/1\"}",
         "$1Patient/old\"},\"diagnosis\":[{\"condition\":{\"reference\":\"Condition/c14-0\"}}]");
-    editFile("fhir/Condition.ndjson", "Encounter/14", "Encounter/99");
+    editFile("fhir/Condition.ndjson", "Encounter/14", "Encounter/13");
     Files.writeString(
         directory.resolve("fhir/Patient.ndjson"),
         """
@@ -162,10 +163,15 @@ public class RecipesTest {
     return rows.subList(1, rows.size());
   }
 
+  public static RecipeOptions createOptions(String... electiveValues) {
+    return new RecipeOptions(
+        List.of(electiveValues), Map.of(), null, /* allowsAbsentReferences= */ false);
+  }
+
   private Recipe createRecipe(String file) {
     return file.startsWith("omop")
-        ? OmopRecipe.createForDirectory(directory.resolve("omop"), List.of("elective"))
-        : new FhirRecipe(directory.resolve("fhir"), List.of());
+        ? OmopRecipe.createForDirectory(directory.resolve("omop"), createOptions("elective"))
+        : new FhirRecipe(directory.resolve("fhir"), createOptions());
   }
 
   private void editFile(String file, String pattern, String replacement) throws IOException {

@@ -7,16 +7,21 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nareva.records.recipes.Patient.Emergency;
 import org.nareva.records.recipes.StayLabels.Labelled;
 import org.nareva.records.recipes.Visit.Discharge;
 
 class StayLabelsTest {
   private static final int EXPORT_DAY = 1000;
 
-  /** A visit is START:END[:DISCHARGE], with a leading + if elective. A label is readmitted/died. */
+  /**
+   * A visit is START:END[:DISCHARGE][/PARENT], with a leading + if elective. A label is
+   * readmitted/died.
+   */
   @ParameterizedTest(name = "{0}")
   @CsvSource(
       delimiter = '|',
@@ -47,22 +52,44 @@ class StayLabelsTest {
           end after the export           | 990:1001                  |     | NOT_ENDED
           admission after the export     | 965:970 1001:1002         |     | 0/0
           old visit without an end       | 1: 100:105                |     | NOT_ENDED 0/0
+          visit after a death            | 1:2 10:15:DIED 15:17      |     | 1/1 DIED
+          death on a ward                | 1:2 9:15 10:12:DIED/9:15  |     | 1/1 DIED
+          ward ends with the stay        | 1:5:OTHER 2:5:TRANSFER    |     | 0/0
+          ward hides no transfer         | 1:5:TRANSFER 2:5:OTHER    |     | TRANSFER
+          part on the last day           | 1:5:OTHER 5:5:TRANSFER/1:5:OTHER | | 0/0
+          part that is closed late       | 1:5:AGAINST_ADVICE 2:9:OTHER/1:5:AGAINST_ADVICE | | AGAINST_ADVICE
+          part of an open visit          | 1: 1:5:OTHER/1: 7:9/1:    |     | NOT_ENDED
+          part after its parent's end    | 1:5 20:22/1:5             |     | 1/0 0/0
+          interim bills                  | 1:5:NOT_ENDED 6:9:OTHER   |     | 0/0
+          still a patient                | 1:5:NOT_ENDED             |     | NOT_ENDED
+          month of death is much later   | 1:5                       | 400-430 | 0/0
+          month of death within 30 days  | 1:5                       | 6-35 | 0/1
+          month of death around day 30   | 1:5                       | 20-50 | 0/?
           duplicate                      | 1:5 1:5                   |     | 0/0
           """)
   void labelsStays(String description, String visits, String death, String expected) {
     List<Visit> parsed = List.of(visits.split(" ")).stream().map(this::parseVisit).toList();
-    Integer deathDay = death == null || death.equals("?") ? null : Integer.valueOf(death);
-    var patient = new Patient("1", 1950, "", death != null, deathDay, parsed, List.of());
+    var patient = new Patient("1", 1950, "", parseDeath(death), parsed, List.of());
     assertThat(describeResults(patient)).isEqualTo(expected);
   }
 
   @Test
   void countsOnlyTheYearBeforeTheAdmission() {
     List<Visit> visits = List.of(parseVisit("34:34"), parseVisit("35:36"), parseVisit("400:405"));
-    var patient = new Patient("1", 1950, "", false, null, visits, List.of(34, 35, 399, 400, 410));
+    List<Emergency> emergencies =
+        Stream.of(34, 35, 399, 400, 410).map(day -> new Emergency(day, day)).toList();
+    var patient = new Patient("1", 1950, "", null, visits, emergencies);
     var last = (Labelled) StayLabels.labelStays(patient, EXPORT_DAY).getLast();
     assertThat(last.priorStayCount()).isEqualTo(1);
     assertThat(last.priorEmergencyCount()).isEqualTo(2);
+  }
+
+  @Test
+  void omitsTheEmergencyVisitThatLedToTheAdmission() {
+    List<Emergency> emergencies = List.of(new Emergency(390, 391), new Emergency(399, 400));
+    var patient = new Patient("1", 1950, "", null, List.of(parseVisit("400:405")), emergencies);
+    var stay = (Labelled) StayLabels.labelStays(patient, EXPORT_DAY).getFirst();
+    assertThat(stay.priorEmergencyCount()).isEqualTo(1);
   }
 
   @Test
@@ -75,14 +102,15 @@ class StayLabelsTest {
         visits.add(
             new Visit(
                 "v" + index,
+                "",
                 startDay,
                 startDay + random.nextInt(3),
                 random.nextBoolean(),
-                List.of(Discharge.values()).get(random.nextInt(4)),
+                List.of(Discharge.values()).get(random.nextInt(Discharge.values().length)),
                 List.of(),
                 List.of()));
       }
-      var patient = new Patient("1", 1950, "", false, null, visits, List.of());
+      var patient = new Patient("1", 1950, "", null, visits, List.of());
       String expected = describeResults(patient);
       Collections.shuffle(visits, random);
       assertThat(describeResults(patient)).isEqualTo(expected);
@@ -100,10 +128,20 @@ class StayLabelsTest {
         .collect(Collectors.joining(" "));
   }
 
+  private static Death parseDeath(String text) {
+    if (text == null || text.equals("?")) {
+      return text == null ? null : Death.UNDATED;
+    }
+    List<Integer> days = Stream.of(text.split("-", -1)).map(Integer::valueOf).toList();
+    return new Death(days.getFirst(), days.getLast());
+  }
+
   private Visit parseVisit(String text) {
-    String[] parts = text.split(":", -1);
+    String[] idAndParent = text.split("/", -1);
+    String[] parts = idAndParent[0].split(":", -1);
     return new Visit(
-        text,
+        idAndParent[0],
+        idAndParent.length > 1 ? idAndParent[1] : "",
         Integer.parseInt(parts[0]),
         parts[1].isEmpty() ? null : Integer.valueOf(parts[1]),
         text.startsWith("+"),
