@@ -32,31 +32,26 @@ final class JdbcSource implements RowSource {
   private final BitSet zonedFields = new BitSet();
 
   private final Connection connection;
+  private final boolean ownsConnection;
   private final ResultSet rows;
   private long rowNumber;
 
   JdbcSource(RecordsInput.Query query) throws IOException {
+    this(query, openConnection(query), /* ownsConnection= */ true);
+  }
+
+  /** Reads in the current transaction of {@code connection}. */
+  JdbcSource(RecordsInput.Query query, Connection connection, boolean ownsConnection)
+      throws IOException {
     this.query = query;
-    var properties = new Properties();
-    if (query.user() != null) {
-      properties.setProperty("user", query.user());
-    }
-    if (query.password() != null) {
-      properties.setProperty("password", query.password());
-    }
-    if (query.url().startsWith("jdbc:sqlite:")) {
-      // This driver is read-only from the start or never, and would create a missing database.
-      properties.setProperty("open_mode", SQLITE_OPEN_READONLY);
-    }
+    this.connection = connection;
+    this.ownsConnection = ownsConnection;
     try {
-      connection = DriverManager.getConnection(query.url(), properties);
-    } catch (SQLException e) {
-      throw createError(e);
-    }
-    try {
-      // PostgreSQL's driver holds the whole result in memory unless there is a transaction.
-      connection.setAutoCommit(false);
-      connection.setReadOnly(true);
+      if (connection.getAutoCommit()) {
+        // PostgreSQL's driver holds the whole result in memory unless there is a transaction.
+        connection.setAutoCommit(false);
+        connection.setReadOnly(true);
+      }
       Statement statement = connection.createStatement();
       statement.setFetchSize(FETCH_SIZE);
       rows = statement.executeQuery(query.sql());
@@ -74,7 +69,26 @@ final class JdbcSource implements RowSource {
       }
     } catch (SQLException e) {
       close();
-      throw createError(e);
+      throw createError(query, e);
+    }
+  }
+
+  static Connection openConnection(RecordsInput.Query query) throws IOException {
+    var properties = new Properties();
+    if (query.user() != null) {
+      properties.setProperty("user", query.user());
+    }
+    if (query.password() != null) {
+      properties.setProperty("password", query.password());
+    }
+    if (query.url().startsWith("jdbc:sqlite:")) {
+      // This driver is read-only from the start or never, and would create a missing database.
+      properties.setProperty("open_mode", SQLITE_OPEN_READONLY);
+    }
+    try {
+      return DriverManager.getConnection(query.url(), properties);
+    } catch (SQLException e) {
+      throw createError(query, e);
     }
   }
 
@@ -105,16 +119,18 @@ final class JdbcSource implements RowSource {
       }
       return new Row(++rowNumber, fields);
     } catch (SQLException e) {
-      throw createError(e);
+      throw createError(query, e);
     }
   }
 
   @Override
   public void close() throws IOException {
     try {
-      connection.close();
+      if (ownsConnection) {
+        connection.close();
+      }
     } catch (SQLException e) {
-      throw createError(e);
+      throw createError(query, e);
     }
   }
 
@@ -170,7 +186,7 @@ final class JdbcSource implements RowSource {
     }
   }
 
-  private IOException createError(SQLException cause) {
+  private static IOException createError(RecordsInput.Query query, SQLException cause) {
     return new IOException(query.getName() + ": " + cause.getMessage());
   }
 }

@@ -25,8 +25,12 @@ public final class TextTable implements Closeable {
 
   /** The table must have all {@code columns}. Messages call it {@code name}. */
   public TextTable(String name, RecordsInput input, List<String> columns) throws IOException {
+    this(name, RecordTable.openSource(input, PADDED, columns, ReadMode.ATTENDED), columns);
+  }
+
+  TextTable(String name, RowSource source, List<String> columns) throws IOException {
     this.name = name;
-    source = RecordTable.openSource(input, PADDED, columns, ReadMode.ATTENDED);
+    this.source = source;
     normalizedNames = source.getNames().stream().map(CellText::normalizeColumnName).toList();
     List<String> missing = RowSource.listMissingColumns(source.getNames(), columns);
     if (!missing.isEmpty()) {

@@ -166,6 +166,22 @@ class PostgresImportTest {
   }
 
   @Test
+  void readsAllTablesOfASessionFromOneState() throws Exception {
+    var query = new RecordsInput.Query(url, "SELECT count(*) FROM reloaded", "site", PASSWORD);
+    try (var connection = DriverManager.getConnection(url, "site", PASSWORD);
+        var statement = connection.createStatement();
+        var session = new TableSession()) {
+      statement.execute("CREATE TABLE reloaded (id int)");
+      for (int index = 0; index < 2; index++) {
+        try (var table = session.openTable("reloaded", query, List.of())) {
+          assertThat(table.readRow().cells()).containsExactly("0");
+        }
+        statement.execute("INSERT INTO reloaded VALUES (1)");
+      }
+    }
+  }
+
+  @Test
   void readsAnInstantWithItsOffset() throws IOException {
     String sql = "SELECT timestamptz '2024-02-05 00:00+01' AS start_date";
     var query = new RecordsInput.Query(url, sql, "site", PASSWORD);

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.nareva.records.InvalidRecordsException;
 import org.nareva.records.RecordsInput;
 import org.nareva.records.RoundedNumbers;
+import org.nareva.records.TableSession;
 import org.nareva.records.TextTable;
 import org.nareva.records.recipes.FactStore.CodeKind;
 import org.nareva.records.recipes.FactStore.FactKind;
@@ -73,6 +74,13 @@ public final class OmopRecipe extends Recipe {
 
   @Override
   List<String> readFacts(FactStore store, int exportDay) throws IOException {
+    try (var session = new TableSession()) {
+      return readTables(session, store, exportDay);
+    }
+  }
+
+  private List<String> readTables(TableSession session, FactStore store, int exportDay)
+      throws IOException {
     var dates = new Dates(options.timeZone());
     CodeTable<Sex> sexes = OmopCodes.createSexTable(options);
     CodeTable<Discharge> discharges = OmopCodes.createDischargeTable(options);
@@ -85,6 +93,7 @@ public final class OmopRecipe extends Recipe {
             "visit_end_date",
             exportDay);
     readTable(
+        session,
         store,
         "person",
         List.of("year_of_birth", "gender_concept_id"),
@@ -94,6 +103,7 @@ public final class OmopRecipe extends Recipe {
                 Dates.parseYear(row.getNumber(0, "year_of_birth"), "year_of_birth"),
                 sexes.classifyCode(row.getNumber(1, "gender_concept_id"), Sex.UNKNOWN)));
     readTable(
+        session,
         store,
         "death",
         List.of("death_date", "death_datetime?"),
@@ -104,6 +114,7 @@ public final class OmopRecipe extends Recipe {
                     ? dates.parseDeath(row.getCell(1), "death_datetime")
                     : dates.parseDeath(row.getCell(0), "death_date")));
     readTable(
+        session,
         store,
         "visit_occurrence",
         List.of(
@@ -122,8 +133,8 @@ public final class OmopRecipe extends Recipe {
             discharges.listProblems(),
             sexes.listProblems(),
             dates.listProblems()));
-    readCodes(store, "condition", CodeKind.DIAGNOSIS);
-    readCodes(store, "procedure", CodeKind.PROCEDURE);
+    readCodes(session, store, "condition", CodeKind.DIAGNOSIS);
+    readCodes(session, store, "procedure", CodeKind.PROCEDURE);
     return visits.describeCounts();
   }
 
@@ -151,9 +162,11 @@ public final class OmopRecipe extends Recipe {
   }
 
   /** Source values, unlike concept ids, equal the codes in another hospital's FHIR export. */
-  private void readCodes(FactStore store, String domain, CodeKind kind) throws IOException {
+  private void readCodes(TableSession session, FactStore store, String domain, CodeKind kind)
+      throws IOException {
     String column = domain + "_source_value";
     readTable(
+        session,
         store,
         domain + "_occurrence",
         List.of("visit_occurrence_id", column),
@@ -182,12 +195,13 @@ public final class OmopRecipe extends Recipe {
    * An element of {@code columns} may list a column's names in both versions, with a bar, or end
    * with a question mark if the table may lack it.
    */
-  private void readTable(FactStore store, String table, List<String> columns, RowHandler handler)
+  private void readTable(
+      TableSession session, FactStore store, String table, List<String> columns, RowHandler handler)
       throws IOException {
     RecordsInput input = tables.locateTable(table);
     String source = input instanceof RecordsInput.File ? input.getName() : "table " + table;
     FactKind kind = table.equals("death") ? FactKind.DEATH : FactKind.OTHER;
-    try (var rows = new TextTable(source, input, List.of("person_id"))) {
+    try (var rows = session.openTable(source, input, List.of("person_id"))) {
       List<Integer> indices = new ArrayList<>();
       for (String column : columns) {
         String names = column.replace("?", "");
