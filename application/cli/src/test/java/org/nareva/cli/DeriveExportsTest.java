@@ -31,7 +31,7 @@ class DeriveExportsTest {
   private static final String READMISSION = "'period':{'start':'2024-01-15','end':'2024-01-22'}";
   private static final String GERMAN_REASON =
       "'extension':[{'url':'http://fhir.de/StructureDefinition/Entlassungsgrund','extension':["
-          + "{'valueCoding':{'system':'http://fhir.de/CodeSystem/dkgev/EntlassungsgrundErsteUndZweiteStelle','code':'%s'}},"
+          + "{'valueCoding':{'system':'http://fhir.de/CodeSystem/dkgev/EntlassungsgrundErsteUndZweiteStelle','code':'CODE'}},"
           + "{'valueCoding':{'system':'http://fhir.de/CodeSystem/dkgev/EntlassungsgrundDritteStelle','code':'9'}}]}]";
 
   @TempDir Path directory;
@@ -116,7 +116,7 @@ class DeriveExportsTest {
             .formatted(
                 INPATIENT,
                 READMISSION,
-                concept.length() == 2 ? GERMAN_REASON.formatted(concept) : concept));
+                concept.length() == 2 ? GERMAN_REASON.replace("CODE", concept) : concept));
     assertDerivation("fhir", refusal, options, expected);
   }
 
