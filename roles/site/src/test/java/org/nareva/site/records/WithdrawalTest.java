@@ -12,8 +12,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.sql.DriverManager;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
@@ -26,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.config.NodeConfig;
 import org.nareva.records.InvalidRecordsException;
+import org.nareva.records.RecordsInput;
 import org.nareva.records.Snapshot;
 import org.nareva.site.SiteNode;
 import org.nareva.site.ledger.Ledger;
@@ -135,6 +138,25 @@ class WithdrawalTest {
     try (var trainer = (SnapshotTrainer) start.get().trainer()) {
       assertThat(trainer.getSnapshot().getRecordsPath()).content().contains("edition-1");
     }
+  }
+
+  @Test
+  void everyTaskReadsTheStoredRowsOfADatabaseQuery() throws Exception {
+    Path database = directory.resolve("clinic.db");
+    String url = "jdbc:sqlite:" + database;
+    try (var connection = DriverManager.getConnection(url);
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE stays (mrn INTEGER, ward TEXT, label INTEGER, died TEXT)");
+      statement.execute(
+          "INSERT INTO stays VALUES (1, 'edition-1', 0, 'no'), (2, 'edition-1', 1, 'yes')");
+    }
+    var query = new RecordsInput.Query(url, "SELECT * FROM stays", null, null);
+
+    var _ = RecordsImport.importRecords(site.loadConfig(), Optional.of(query), _ -> {});
+    Files.delete(database);
+    pollRecords();
+
+    assertThat(listWards()).hasSize(3).containsOnly("edition-1");
   }
 
   @Test
