@@ -30,3 +30,14 @@ Tests: `DeriveExportsTest`, `StayLabelsTest`, `PostgresImportTest`.
 | Synthea27Nj as CSV and Parquet; SMART's 10 and 100 patients | Derived as published, with no declared code. The last gives 27 readmissions in 174 stays. |
 
 The concept ids come from public ETL code, a published visit tree and MIMIC's source values, and a few from the model's memory; the full vocabulary was not available. An id that is missing is refused, not misread. No real hospital's FHIR export has been tried.
+
+## Cost
+
+A generated export of 50,000 patients, 300,000 visits and 1.5 million codes gives the same file as with 0.5.0. Two alternating runs each, on 8 cores of a loaded machine:
+
+| | 0.5.0 | Now |
+| --- | --- | --- |
+| OMOP from CSV | 11.2 s, 10.2 s | 12.0 s, 12.0 s |
+| FHIR | 15.2 s, 15.5 s | 20.2 s, 21.4 s |
+
+FHIR was 60% slower while the resources' names were indexed; sorting their hashes, with SQLite's sorter threads, left 35%. The row that each resource adds, to find its versions, remains. Inserting on a second thread was not tried.
