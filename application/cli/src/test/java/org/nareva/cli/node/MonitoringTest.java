@@ -77,7 +77,7 @@ class MonitoringTest {
       Address region = startProcess(roster.getReplicas("region-0"));
       Address national = startProcess(roster.getReplicas("national"));
       List<Address> holders = new ArrayList<>();
-      for (Member holder : roster.getKeyHolders().subList(0, 5)) {
+      for (Member holder : roster.getKeyHolders()) {
         holders.add(startProcess(List.of(holder)));
       }
 

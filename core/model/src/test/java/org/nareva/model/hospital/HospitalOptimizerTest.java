@@ -89,7 +89,7 @@ class HospitalOptimizerTest {
     createTable(
         score ->
             switch (random.nextInt(50)) {
-              case 0 -> "9999";
+              case 0 -> "10000"; // An import refuses an undeclared 9999.
               case 1 -> "";
               default -> Double.toString(139 + 4 * score);
             },
