@@ -14,4 +14,6 @@ The snapshot and the log stay the only durable form, so catch-up, backup and res
 
 A region's list of files became a list of additions and removals, so no page is rewritten. A file is found through hash tables of 32,768 entries that become pages when they are full. They give only positions; the answer is computed from the record there, so a recovery that replaces records or loses files invalidates nothing.
 
-**What still grows.** A snapshot, every 2,048 entries, writes all pages, and a start reads them and checks that each file exists. A lookup reads one bucket of each table. The heap has a handle for each page, and 4 bytes a version for the tasks' numbers.
+At first a start still checked that every file exists before the replica was ready, which took 55 s at a region with five years of files. A replica that restarts from its own snapshot now checks the files of the replayed entries and a sample of 64, and leaves the others to its scrub. It checks all if the sample finds a gap, if its disk is stale, or after a snapshot from the leader.
+
+**What still grows.** A snapshot, every 2,048 entries, writes all pages, and a start reads and indexes them. After a start, a background sweep lists all files once, and a national recovery fetches one version at a time. A lookup reads one bucket of each table. The heap has a handle for each page, and 4 bytes a version for the tasks' numbers.

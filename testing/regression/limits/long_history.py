@@ -22,6 +22,15 @@ MAX_RESTART_RATIO = 3
 HOLDER_ID = "keyholder-0"
 
 
+class MonitoredFederation(Federation):
+    def get_metrics_port(self, node_id):
+        return 20_000 + self.list_servers().index(node_id)
+
+    def start_process(self, *node_ids, **options):
+        metrics = () if "site" in node_ids[0] else ("--metrics", self.get_metrics_port(node_ids[0]))
+        super().start_process(*node_ids, options=metrics, **options)
+
+
 def add_arguments(parser):
     parser.add_argument("--version-count", type=int, default=131_400)
     parser.add_argument("--region-count", type=int, default=1)
@@ -43,6 +52,7 @@ def append_versions(federation, version_count):
         ],
         check=True,
     )
+    log_message(f"generated {version_count} versions")
     federation.start_all_nodes()
     for node_id in federation.list_servers():
         wait_until_ready(federation, node_id)
@@ -51,7 +61,7 @@ def append_versions(federation, version_count):
 def wait_until_ready(federation, node_id):
     def is_ready():
         require_condition(not federation.list_exited(federation.processes), "a node has exited")
-        return send_request(federation.get_port(node_id), "/readyz")[0] == 200
+        return send_request(federation.get_metrics_port(node_id), "/readyz")[0] == 200
 
     require_within(is_ready, TIMEOUT_S, f"{node_id} is ready", 0.05)
 
@@ -125,7 +135,7 @@ def check_long_history(arguments, work_directory):
     )
     for index in range(arguments.region_count):
         toml += f'[[regions]]\nid = "r{index}"\nreplicas = {1 if index else 3}\nsites = 8\n'
-    federation = Federation(arguments.product, work_directory, toml)
+    federation = MonitoredFederation(arguments.product, work_directory, toml)
     federation.update_policy(*federation.site_groups["sites"], training_duration="10ms")
     node_ids = ["r0-replica-0", "national-0", HOLDER_ID]
     federation.start_all_nodes()

@@ -12,7 +12,8 @@ import org.nareva.storage.BlobId;
  * work for a commit and its memory do not depend on the archive's size. Thread-safe.
  */
 public abstract class PayloadArchive {
-  static final int MAX_CHANGE_COUNT = 1024;
+  /** Exceeds the changes of the log entries that a start replays. */
+  private static final int MAX_CHANGE_COUNT = 4096;
 
   /**
    * Payloads that may have been added or removed.
@@ -62,6 +63,16 @@ public abstract class PayloadArchive {
       changedIds.add(ids.next());
     }
     hasAllChanges &= !ids.hasNext();
+  }
+
+  /**
+   * Forgets the changes so far if they are too many to list. A replica that restarts from its own
+   * snapshot then checks only a sample of those payloads, and leaves the others to its scrub.
+   */
+  public final synchronized void discardIncompleteChanges() {
+    if (!hasAllChanges) {
+      var _ = drainChanges();
+    }
   }
 
   /** Returns the changes since the previous call. */

@@ -43,7 +43,7 @@ public interface ReplicatedState {
     return Duration.ofMinutes(1);
   }
 
-  /** Returns further payloads in use. It is called once, and the state updates the result. */
+  /** Returns further payloads in use. The state updates the result, which is always the same. */
   default PayloadArchive getArchive() {
     return PayloadArchive.of(Set.of());
   }

@@ -9,8 +9,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.nareva.aggregator.AggregatorOptions;
 import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.signing.SignatureFile;
 import org.nareva.aggregator.v1.BatchResult;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.CopyCommand;
@@ -46,6 +51,7 @@ import org.nareva.replication.consensus.RaftSettings;
  */
 public final class HistoryGenerator {
   private static final int BATCH_VERSION_COUNT = 32;
+  private static final int PARALLEL_REGION_COUNT = 6;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private final FederationDirectory federation;
@@ -84,9 +90,24 @@ public final class HistoryGenerator {
       firstNumber = Chains.countVersions(generator.state);
       generator.saveVersions(national, roundCount, taskCount);
     }
-    for (String regionId : generator.operator.getRoster().getRegionIds()) {
-      try (var region = new Group(generator.loadReplicas(regionId))) {
-        generator.copyVersions(region, regionId, firstNumber);
+    IntStream.range(firstNumber, Chains.countVersions(generator.state))
+        .parallel()
+        .forEach(generator::storeSignatures);
+    try (var threads = Executors.newFixedThreadPool(PARALLEL_REGION_COUNT)) {
+      List<Callable<String>> copies =
+          Lists.transform(
+              generator.operator.getRoster().getRegionIds(),
+              regionId ->
+                  () -> {
+                    var copier = new HistoryGenerator(federation);
+                    copier.state = generator.state;
+                    try (var region = new Group(copier.loadReplicas(regionId))) {
+                      copier.copyVersions(region, regionId, firstNumber);
+                    }
+                    return regionId;
+                  });
+      for (Future<String> copy : threads.invokeAll(copies)) {
+        var _ = copy.get();
       }
     }
   }
@@ -219,6 +240,13 @@ public final class HistoryGenerator {
     state =
         Chains.createPages(
             GroupTransitions.apply(Tier.NATIONAL, state, batch.getLast()), ByteBuffer::wrap);
+  }
+
+  private void storeSignatures(int number) {
+    SignedVersion signed = signRecord(Chains.getVersion(state, number));
+    for (NodeConfig config : nationalConfigs) {
+      new SignatureFile(config.getDataDirectory()).writeSignatures(signed, operator.getRoster());
+    }
   }
 
   private SignedVersion signRecord(ByteString record) {

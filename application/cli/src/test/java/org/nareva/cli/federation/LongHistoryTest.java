@@ -3,10 +3,12 @@ package org.nareva.cli.federation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -18,8 +20,10 @@ import org.nareva.aggregator.state.HistoryGenerator;
 import org.nareva.aggregator.state.StoredFiles;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.client.Blobs;
+import org.nareva.client.ModelReader;
 import org.nareva.config.FederationDirectory;
 import org.nareva.config.Member;
+import org.nareva.config.Role;
 import org.nareva.config.Roster;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
@@ -60,6 +64,12 @@ class LongHistoryTest {
       InProcessFederation.waitUntil(() -> federation.getKeyHolder(holderId).isReady());
       awaitGeneratedFiles(nodes, regionalId, state);
       awaitGeneratedFiles(nodes, "national-0", state);
+      federation.stopNode(regionalId);
+      DurableFiles.deleteRecursively(
+          nodes.loadNode(regionalId).getDataDirectory().resolve("payloads"));
+      federation.startNode(regionalId);
+      awaitGeneratedFiles(nodes, regionalId, state);
+      assertServesOldVersionWithoutPeers(federation, "national-0");
     }
 
     for (Member replica : roster.getReplicas(Roster.NATIONAL_GROUP)) {
@@ -72,6 +82,22 @@ class LongHistoryTest {
       assertThat(Chains.listVersions(recovered)).isEqualTo(Chains.listVersions(state));
       assertThat(recovered.getRecovery().getMissingVersionsList()).isEmpty();
       assertThat(federation.runOneRound().getVersion()).isEqualTo(ROUND_COUNT + 4);
+    }
+  }
+
+  /** The replica collects the signatures newest first, so the file's start is written last. */
+  private static void assertServesOldVersionWithoutPeers(InProcessFederation federation, String id)
+      throws Exception {
+    Path file = federation.directory.loadNode(id).getDataDirectory().resolve("cache/signatures");
+    InProcessFederation.waitUntil(
+        () ->
+            Files.exists(file)
+                && Files.size(file) > 0
+                && ByteBuffer.wrap(Files.readAllBytes(file)).getLong() != 0);
+    federation.isLinkCut = (a, b) -> a.role() == Role.NATIONAL && b.role() == Role.NATIONAL;
+    try (ModelReader reader = Readers.openReader(federation, id)) {
+      assertThat(reader.getUnlinkedVersion(OptionalLong.of(ROUND_COUNT / 2)).version().getNumber())
+          .isEqualTo(ROUND_COUNT / 2);
     }
   }
 

@@ -9,11 +9,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.nareva.aggregator.checkpoint.HolderCalls.Replies;
 import org.nareva.config.ConfigException;
@@ -24,7 +24,6 @@ import org.nareva.documents.Certificates;
 import org.nareva.documents.Certificates.Stage;
 import org.nareva.documents.CheckpointHolder;
 import org.nareva.documents.HolderReports;
-import org.nareva.documents.Versions;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Certificate;
@@ -67,8 +66,7 @@ public final class CheckpointClient {
   private final Supplier<Roster> roster;
   private final RandomGenerator random;
 
-  /** The records and roster files that this process has used, by hash. */
-  private final Map<ByteString, ByteString> blobs = new ConcurrentHashMap<>();
+  private final KnownBlobs blobs = new KnownBlobs();
 
   /** The empty holders of the last survey, which may answer too late for a claim. */
   private volatile List<HolderReport> emptyReports = List.of();
@@ -172,12 +170,8 @@ public final class CheckpointClient {
       List<ByteString> chain,
       List<ReplicaSignature> endorsements)
       throws InterruptedException {
-    addBlob(roster.get().toBytes());
-    int knownCount = chain.size();
-    while (knownCount > 0 && !blobs.containsKey(Hashes.compute(chain.get(knownCount - 1)))) {
-      knownCount--;
-    }
-    chain.subList(knownCount, chain.size()).forEach(this::addBlob);
+    blobs.addBlob(roster.get().toBytes());
+    blobs.setChain(chain);
     Proposal proposal =
         Proposal.newBuilder()
             .setCheckpoint(checkpoint.toByteString())
@@ -231,27 +225,23 @@ public final class CheckpointClient {
   }
 
   /** Returns the records of {@code checkpoint} from {@code firstNumber} on, oldest first. */
-  public List<ByteString> fetchRecords(Checkpoint checkpoint, long firstNumber)
-      throws InterruptedException {
-    List<ByteString> records = new ArrayList<>();
-    ByteString hash = checkpoint.getRecordHash();
-    for (long count = checkpoint.getRecordCount(); count > firstNumber; count--) {
-      records.add(fetchBlob(hash));
-      hash = Versions.parse(records.getLast()).getPreviousHash();
-    }
-    return records.reversed();
+  public List<ByteString> fetchRecords(Checkpoint checkpoint, long firstNumber) {
+    return new FetchedRecords(
+        checkpoint.getRecordHash(),
+        (int) Math.max(0, checkpoint.getRecordCount() - firstNumber),
+        this::fetchBlobUnchecked);
   }
 
   /** Returns the verified roster that {@code checkpoint} names. */
   public Roster fetchRoster(Checkpoint checkpoint) throws InterruptedException {
     Roster current = roster.get();
-    addBlob(current.toBytes());
+    blobs.addBlob(current.toBytes());
     ByteString file = fetchBlob(checkpoint.getRosterFileHash());
     return file.equals(current.toBytes()) ? current : current.verifyOtherVersion(file);
   }
 
   private ByteString fetchBlob(ByteString hash) throws InterruptedException {
-    if (!blobs.containsKey(hash)) {
+    if (blobs.getRecent(hash).isEmpty()) {
       Predicate<List<ByteString>> hasBlob =
           page -> !page.isEmpty() && Hashes.compute(page.getFirst()).equals(hash);
       calls
@@ -264,17 +254,28 @@ public final class CheckpointClient {
           .values()
           .stream()
           .filter(hasBlob)
-          .forEach(page -> page.reversed().forEach(this::addBlob));
+          .forEach(page -> page.reversed().forEach(blobs::addBlob));
     }
-    ByteString blob = blobs.get(hash);
-    if (blob == null) {
+    ByteString blob = blobs.getRecent(hash);
+    if (blob.isEmpty()) {
       throw new RefusedException(Reason.BUSY, "no key holder sent blob " + Hashes.toHex(hash));
     }
     return blob;
   }
 
-  private void addBlob(ByteString blob) {
-    blobs.put(Hashes.compute(blob), blob);
+  private ByteString fetchBlobUnchecked(ByteString hash) {
+    try {
+      return fetchBlob(hash);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new RefusedException(Reason.BUSY, "the fetch of a record was interrupted");
+    }
+  }
+
+  /** Returns the blob with {@code hash} and its predecessors, from the holders that have them. */
+  private List<ByteString> relayPage(ByteString hash) {
+    var _ = fetchBlobUnchecked(hash);
+    return BlobPages.createPage(hash, blobs::getRecent);
   }
 
   private ByteString createClaim(long epoch, List<HolderReport> reports) {
@@ -359,9 +360,6 @@ public final class CheckpointClient {
     if (emptyHolders.isEmpty()) {
       return;
     }
-    var _ =
-        fetchRecords(
-            Certificates.getCheckpoint(HolderReports.selectHighestCertificate(sources)), 0);
     JoinRequest request =
         JoinRequest.newBuilder()
             .setClaim(claim)
@@ -373,6 +371,7 @@ public final class CheckpointClient {
             emptyHolders,
             (_, holder) ->
                 sendBlobs(
+                    this::relayPage,
                     page -> holder.joinHolders(request.toBuilder().addAllBlobs(page).build())),
             _ -> false,
             Duration.ZERO);
@@ -385,7 +384,12 @@ public final class CheckpointClient {
         callQuorum(
             stage == Stage.SIGNED ? "signed the checkpoint" : "stored the checkpoint",
             (member, holder) -> {
-              ByteString signature = sendBlobs(page -> call.apply(holder, page)).getSignature();
+              UnaryOperator<ByteString> reader = blobs.createReader();
+              ByteString signature =
+                  sendBlobs(
+                          hash -> BlobPages.createPage(hash, reader),
+                          page -> call.apply(holder, page))
+                      .getSignature();
               if (!Certificates.isValidVote(member, stage, checkpoint, signature)) {
                 throw new RefusedException(Reason.INVALID_SIGNATURE, "its vote is invalid");
               }
@@ -395,12 +399,11 @@ public final class CheckpointClient {
   }
 
   /** Repeats {@code call} with each page of blobs that the holder lacks. */
-  private Vote sendBlobs(Function<List<ByteString>, Vote> call) {
+  private static Vote sendBlobs(
+      Function<ByteString, List<ByteString>> pages, Function<List<ByteString>, Vote> call) {
     Vote vote = call.apply(List.of());
     for (int count = 0; !vote.getMissingHash().isEmpty(); count++) {
-      List<ByteString> page =
-          BlobPages.createPage(
-              vote.getMissingHash(), hash -> blobs.getOrDefault(hash, ByteString.EMPTY));
+      List<ByteString> page = pages.apply(vote.getMissingHash());
       if (page.isEmpty() || count == MAX_PAGE_COUNT) {
         throw new RefusedException(Reason.NOT_FOUND, "it asks for an unknown record or roster");
       }

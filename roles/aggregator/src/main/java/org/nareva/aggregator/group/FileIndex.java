@@ -6,6 +6,7 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -21,9 +22,11 @@ import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.RecoveryTransitions;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.StoredFiles;
+import org.nareva.aggregator.state.Tasks;
 import org.nareva.aggregator.v1.CommittedRoster;
 import org.nareva.aggregator.v1.FileChange;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.RecoveryState;
 import org.nareva.client.Blobs;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Version;
@@ -162,16 +165,49 @@ public final class FileIndex implements FileRetention.Files {
     state = next;
     archive.recordChanges(
         toIds(
-            isSuccessor && hasSameLosses(previous, next)
+            isSuccessor
                 ? listChangedFiles(previous, next)
                 : Iterables.concat(listAllFiles(previous), listAllFiles(next))));
   }
 
-  private static boolean hasSameLosses(GroupState previous, GroupState next) {
-    return previous
-        .getRecovery()
-        .getMissingVersionsList()
-        .equals(next.getRecovery().getMissingVersionsList());
+  /** Returns the versions that only one of the states lists as missing. */
+  private static List<Integer> listChangedLosses(RecoveryState previous, RecoveryState next) {
+    List<Integer> numbers = new ArrayList<>();
+    if (previous.getMissingVersionsList().equals(next.getMissingVersionsList())) {
+      return numbers;
+    }
+    int previousIndex = 0;
+    int nextIndex = 0;
+    while (previousIndex < previous.getMissingVersionsCount()
+        || nextIndex < next.getMissingVersionsCount()) {
+      long previousNumber = getMissingNumber(previous, previousIndex);
+      long nextNumber = getMissingNumber(next, nextIndex);
+      previousIndex += previousNumber <= nextNumber ? 1 : 0;
+      nextIndex += nextNumber <= previousNumber ? 1 : 0;
+      if (previousNumber != nextNumber) {
+        numbers.add((int) Math.min(previousNumber, nextNumber));
+      }
+    }
+    return numbers;
+  }
+
+  private static long getMissingNumber(RecoveryState recovery, int index) {
+    return index < recovery.getMissingVersionsCount()
+        ? recovery.getMissingVersions(index)
+        : Long.MAX_VALUE;
+  }
+
+  /** A task's next version stores its model if version {@code number} is missing. */
+  private static List<BlobRef> listDependentFiles(GroupState state, int number) {
+    if (number >= Chains.countVersions(state)) {
+      return List.of();
+    }
+    List<Integer> numbers =
+        Tasks.getIndex(state).getTask(parseVersion(state, number).getTask().getId()).numbers();
+    return numbers.subList(Collections.binarySearch(numbers, number), numbers.size()).stream()
+        .limit(2)
+        .flatMap(each -> RecordChains.getFiles(Chains.getVersion(state, each)).stream())
+        .toList();
   }
 
   private static Iterable<BlobRef> listChangedFiles(GroupState previous, GroupState next) {
@@ -190,16 +226,21 @@ public final class FileIndex implements FileRetention.Files {
                         && commonCount == Chains.countVersions(next)
                     ? commonCount
                     : Math.min(commonCount, Derivations.getFirstPendingNumber(previous)))));
+    files.add(
+        Iterables.concat(
+            Lists.transform(
+                listChangedLosses(previous.getRecovery(), next.getRecovery()),
+                number -> listDependentFiles(next, number))));
     return Iterables.concat(files);
   }
 
   private static Iterable<BlobRef> listAllFiles(GroupState state) {
     return Iterables.concat(
-        listRosterFiles(state),
         Iterables.transform(
             Iterables.filter(rotateRandomly(listFileChanges(state)), each -> !each.getIsRemoval()),
             CopyTransitions::getFile),
-        Iterables.concat(rotateRandomly(listVersionFiles(state, 0))));
+        Iterables.concat(rotateRandomly(listVersionFiles(state, 0))),
+        listRosterFiles(state));
   }
 
   private static List<List<BlobRef>> listVersionFiles(GroupState state, int firstNumber) {

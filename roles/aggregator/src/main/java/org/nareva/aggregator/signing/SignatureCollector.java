@@ -1,5 +1,6 @@
 package org.nareva.aggregator.signing;
 
+import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -50,15 +51,23 @@ public final class SignatureCollector implements AutoCloseable {
   /** A roster can be installed without a commit. */
   private static final Duration ROSTER_CHECK_INTERVAL = Duration.ofSeconds(10);
 
+  private static final int MAX_SET_COUNT = 256;
+
   private final LocalReplica replica;
   private final VersionSigner signer;
-  private final Map<ByteString, SignatureSet> setsByRecord = new ConcurrentHashMap<>();
+  private final SignatureFile storedSignatures;
+  private final Map<ByteString, SignatureSet> setsByRecord =
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_SET_COUNT)
+          .<ByteString, SignatureSet>build()
+          .asMap();
   private final Map<ByteString, SignatureSet> endorsementsByRecord = new ConcurrentHashMap<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
   public SignatureCollector(LocalReplica replica, VersionSigner signer) {
     this.replica = replica;
     this.signer = signer;
+    storedSignatures = new SignatureFile(replica.config.getDataDirectory());
     threads.execute(this::runPrefetchLoop);
   }
 
@@ -69,8 +78,17 @@ public final class SignatureCollector implements AutoCloseable {
    */
   public SignedVersion collectSignatures(ByteString record) throws InterruptedException {
     SignatureSet set = getSet(setsByRecord, SignatureRequest.newBuilder().setRecord(record));
+    Roster roster = replica.getRoster();
+    if (set.toSignedVersion(roster).getSignaturesCount()
+        < VersionSignatures.getQuorumSize(roster)) {
+      set.addCommittedSignatures(storedSignatures.readSignatures(record, roster), roster);
+    }
+    return completeSignatures(set);
+  }
+
+  private SignedVersion completeSignatures(SignatureSet set) throws InterruptedException {
     SignedVersion head = replica.getState().getRecovery().getServed().getHead().getVersion();
-    if (head.getRecord().equals(record)) {
+    if (head.getRecord().equals(set.record)) {
       set.addCommittedSignatures(head.getSignaturesList(), replica.getRoster());
     }
     return awaitMajority(set);
@@ -81,8 +99,9 @@ public final class SignatureCollector implements AutoCloseable {
       throws InterruptedException {
     SignatureRequest.Builder request =
         SignatureRequest.newBuilder().setRecord(record).setProof(proof);
-    getSet(setsByRecord, request).request = request.build();
-    SignedVersion signed = collectSignatures(record);
+    SignatureSet set = getSet(setsByRecord, request);
+    set.request = request.build();
+    SignedVersion signed = completeSignatures(set);
     endorsementsByRecord.remove(record);
     return signed;
   }
@@ -208,7 +227,13 @@ public final class SignatureCollector implements AutoCloseable {
   private boolean tryPrefetch(List<ByteString> records) throws InterruptedException {
     try {
       for (ByteString record : records.reversed()) {
-        collectSignatures(record);
+        Roster roster = replica.getRoster();
+        if (storedSignatures.readSignatures(record, roster).isEmpty()) {
+          SignedVersion signed = collectSignatures(record);
+          if (signed.getRosterVersion() == roster.getVersion()) {
+            storedSignatures.writeSignatures(signed, roster);
+          }
+        }
       }
       return true;
     } catch (RefusedException e) {

@@ -1,10 +1,12 @@
 package org.nareva.aggregator.signing;
 
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -40,6 +42,8 @@ import org.nareva.protocol.v1.Version;
  * certificate, so no leader can get it for two records of one number.
  */
 public final class VersionSigner {
+  private static final int MAX_VALIDATED_COUNT = 256;
+
   /** A peer's request can overtake the leader's announcement of the commit. */
   private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(2);
 
@@ -47,7 +51,12 @@ public final class VersionSigner {
   private final RecordValidator validator;
   private final VersionDeriver deriver;
   private final Set<ByteString> refusedHashes = ConcurrentHashMap.newKeySet();
-  private final Set<ByteString> validatedHashes = ConcurrentHashMap.newKeySet();
+  private final Set<ByteString> validatedHashes =
+      Collections.newSetFromMap(
+          CacheBuilder.newBuilder()
+              .maximumSize(MAX_VALIDATED_COUNT)
+              .<ByteString, Boolean>build()
+              .asMap());
 
   /** A repeated request waits for the first, so that a record is validated once. */
   private final Striped<Lock> validationLocks = Striped.lock(64);

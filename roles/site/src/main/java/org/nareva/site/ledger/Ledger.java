@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,21 +63,22 @@ public final class Ledger implements AutoCloseable {
       createDatabase(file, siteId);
     }
     // Verified first, because a connection that can write also discards a corrupt log.
-    LedgerContents contents = new LedgerLoader(file).loadContents();
-    LedgerOwner.requireSiteId(file, contents.siteId(), siteId);
-    var ledger = new Ledger(dataDirectory, contents.computeState());
+    LedgerSummary summary = new LedgerLoader(file).loadSummary();
+    LedgerOwner.requireSiteId(file, summary.siteId(), siteId);
+    var ledger = new Ledger(dataDirectory, summary.state());
     try {
       int formatVersion = ledger.loader.selectFormatVersion(ledger.database);
       if (formatVersion < FORMAT_VERSION) {
-        LedgerSchema.migrateTables(ledger.database, formatVersion, siteId, contents.entries());
+        LedgerSchema.migrateTables(
+            ledger.database, formatVersion, siteId, ledger.loader.loadContents().entries());
       }
       // The mark precedes every delivery, so this database was restored without it.
       if (formatVersion > 1
-          && contents.computeDeliveredRound() > 0
+          && summary.deliveredRound() > 0
           && HighWaterMark.readEntry(dataDirectory).isEmpty()) {
         LedgerSchema.clearReconciledAt(ledger.database);
       }
-      ledger.synchronizeMark(contents);
+      ledger.synchronizeMark(summary);
       // SQLite recovers a commit that a killed process wrote but never fsynced, and does not fsync
       // it. The site would send that release. A checkpoint writes it again, and fsyncs it.
       if (!ledger.database.checkpointLog(/* waitForReaders= */ true)) {
@@ -118,7 +118,7 @@ public final class Ledger implements AutoCloseable {
           ? contents.withoutReconciliation()
           : contents;
     }
-    return isBehindMark(dataDirectory, contents, mark.get())
+    return isBehindMark(dataDirectory, contents.siteId(), contents.computeState(), mark.get())
         ? contents.withEntry(mark.get())
         : contents;
   }
@@ -192,7 +192,7 @@ public final class Ledger implements AutoCloseable {
         && database.selectValue("SELECT id FROM doubts WHERE resolution IS NULL").isEmpty()) {
       state = null;
     }
-    return state == null ? synchronizeMark(loader.loadContents()) : state;
+    return state == null ? synchronizeMark(loader.loadSummary()) : state;
   }
 
   /** Like {@link #getState}, but waits for neither the disk nor a write in progress. */
@@ -373,22 +373,19 @@ public final class Ledger implements AutoCloseable {
   }
 
   /** Raises the database or the mark, whichever is behind, and returns the new state. */
-  private synchronized LedgerState synchronizeMark(LedgerContents stored) throws IOException {
+  private synchronized LedgerState synchronizeMark(LedgerSummary stored) throws IOException {
     Optional<LedgerEntry> mark = HighWaterMark.readEntry(dataDirectory);
-    LedgerContents contents = stored;
-    if (mark.isPresent() && isBehindMark(dataDirectory, stored, mark.get())) {
+    LedgerSummary summary = stored;
+    if (mark.isPresent()
+        && isBehindMark(dataDirectory, stored.siteId(), stored.state(), mark.get())) {
       LedgerSchema.insertEntry(database, mark.get());
-      contents = stored.withEntry(mark.get());
+      summary = stored.withEntry(mark.get());
     }
-    Optional<LedgerEntry> highestSigned =
-        contents.entries().stream()
-            .filter(entry -> entry.origin() != Origin.ASSUMED)
-            .max(Comparator.comparingLong(Ledger::getTotalSpent));
-    if (highestSigned.isPresent()) {
-      HighWaterMark.writeEntry(dataDirectory, highestSigned.get());
+    if (summary.highestSigned() != null) {
+      HighWaterMark.writeEntry(dataDirectory, summary.highestSigned());
     }
-    deliveredRound = contents.computeDeliveredRound();
-    setState(contents.computeState());
+    deliveredRound = summary.deliveredRound();
+    setState(summary.state());
     return lastKnownState;
   }
 
@@ -396,12 +393,12 @@ public final class Ledger implements AutoCloseable {
     return entry.getHeader().getTotalSpent();
   }
 
-  private static boolean isBehindMark(Path dataDirectory, LedgerContents contents, LedgerEntry mark)
-      throws IOException {
+  private static boolean isBehindMark(
+      Path dataDirectory, String siteId, LedgerState state, LedgerEntry mark) throws IOException {
     Header header = mark.getHeader();
     LedgerOwner.requireSiteId(
-        dataDirectory.resolve(HighWaterMark.FILE_NAME), header.getSiteId(), contents.siteId());
-    return contents.computeState().isBehind(header);
+        dataDirectory.resolve(HighWaterMark.FILE_NAME), header.getSiteId(), siteId);
+    return state.isBehind(header);
   }
 
   /** A write-ahead log needs shared memory, which processes on two machines do not have. */

@@ -38,15 +38,6 @@ public record LedgerContents(
         .sum();
   }
 
-  /** Returns the last round with a receipt, or 0. */
-  long computeDeliveredRound() {
-    return entries.stream()
-        .filter(entry -> entry.receipt() != null)
-        .mapToLong(entry -> entry.getHeader().getRound())
-        .max()
-        .orElse(0);
-  }
-
   LedgerContents withoutReconciliation() {
     return new LedgerContents(siteId, entries, termsByRound, notes, doubts, null, closedRound);
   }

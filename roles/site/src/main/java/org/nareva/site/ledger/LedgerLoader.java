@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import org.nareva.config.FileStamp;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Header;
@@ -21,6 +22,9 @@ import org.nareva.site.ledger.SqlConnection.Mode;
 
 /** Reads and verifies the ledger database {@code file}, of any format, without changing it. */
 record LedgerLoader(Path file) {
+  /** Without {@code keepsRows}, {@code contents} has no entries, terms or notes. */
+  private record Result(LedgerContents contents, LedgerSummary summary) {}
+
   /**
    * Returns the committed contents. The site may be running.
    *
@@ -28,6 +32,15 @@ record LedgerLoader(Path file) {
    * @throws CorruptLedgerException if it fails verification
    */
   LedgerContents loadContents() throws IOException {
+    return loadLedger(/* keepsRows= */ true).contents;
+  }
+
+  /** Verifies what {@link #loadContents} does, in constant memory. */
+  LedgerSummary loadSummary() throws IOException {
+    return loadLedger(/* keepsRows= */ false).summary;
+  }
+
+  private Result loadLedger(boolean keepsRows) throws IOException {
     // SQLite takes an empty file for a new database, and deletes its write-ahead log.
     require(Files.size(file) > 0, "it is empty");
     // A locking connection would create the log. A site that starts during this read writes to the
@@ -35,9 +48,9 @@ record LedgerLoader(Path file) {
     FileStamp stamp = FileStamp.read(file);
     if (isClosedAndUnchanged(stamp)) {
       try (var database = new SqlConnection(file, Mode.IMMUTABLE)) {
-        LedgerContents contents = selectContents(database);
+        Result result = selectLedger(database, keepsRows);
         if (isClosedAndUnchanged(stamp)) {
-          return contents;
+          return result;
         }
       } catch (IOException failure) {
         if (isClosedAndUnchanged(stamp)) {
@@ -48,14 +61,14 @@ record LedgerLoader(Path file) {
     byte[] log = readLog();
     long checkpointedTotal = log.length == 0 ? 0 : readCheckpointedTotal();
     try (var database = new SqlConnection(file, Mode.READ_ONLY)) {
-      LedgerContents contents = selectContents(database);
+      Result result = selectLedger(database, keepsRows);
       require(
           selectFormatVersion(database) > 1 || !WalVerifier.isCorrupt(log),
           "its write-ahead log has an invalid frame before later transactions");
       require(
-          contents.computeState().totalSpent() >= checkpointedTotal,
+          result.summary.state().totalSpent() >= checkpointedTotal,
           "its write-ahead log belongs to an older copy");
-      return contents;
+      return result;
     }
   }
 
@@ -90,51 +103,86 @@ record LedgerLoader(Path file) {
   /** SQLite applies any log that is beside the file, even one that predates a restored backup. */
   private long readCheckpointedTotal() throws IOException {
     try (var database = new SqlConnection(file, Mode.IMMUTABLE)) {
-      return selectContents(database).computeState().totalSpent();
+      return selectLedger(database, /* keepsRows= */ false).summary.state().totalSpent();
     } catch (CorruptLedgerException _) {
       return 0; // The file alone is inconsistent until a checkpoint has finished.
     }
   }
 
-  private LedgerContents selectContents(SqlConnection database) throws IOException {
+  private Result selectLedger(SqlConnection database, boolean keepsRows) throws IOException {
     database.executeUpdate("BEGIN"); // One snapshot, until the connection closes.
     int formatVersion = selectFormatVersion(database);
     require(database.selectValue("PRAGMA integrity_check").equals("ok"), "integrity_check failed");
     String siteId = database.selectValue("SELECT site_id FROM site");
     try {
+      long closedRound =
+          formatVersion == 1
+              ? 0
+              : Long.parseLong(database.selectValue("SELECT closed_round FROM site"));
+      boolean hasTerms =
+          formatVersion >= 4 && !database.selectValue("SELECT round FROM terms LIMIT 1").isEmpty();
+      var summary =
+          new AtomicReference<>(
+              new LedgerSummary(
+                  siteId, LedgerState.EMPTY.withClosedRound(closedRound), 0, null, hasTerms));
+      var digest = new AtomicReference<>("");
       List<LedgerEntry> entries =
-          database.selectRows(
+          selectRows(
+              database,
+              keepsRows,
               "SELECT round, origin, cost, total_spent, header, recorded_at, receipt, %s AS training"
                       .formatted(formatVersion == 1 ? "'U'" : "training")
                   + " FROM releases ORDER BY id",
-              this::parseEntry);
+              row -> {
+                LedgerEntry entry = parseEntry(row);
+                summary.set(summary.get().withEntry(entry));
+                digest.set(LedgerSchema.extendDigest(digest.get(), entry));
+                return entry;
+              });
       if (formatVersion == 1) {
-        return new LedgerContents(siteId, entries, Map.of(), List.of(), List.of(), null, 0);
-      }
-      String digest = "";
-      for (LedgerEntry entry : entries) {
-        digest = LedgerSchema.extendDigest(digest, entry);
+        return new Result(
+            new LedgerContents(siteId, entries, Map.of(), List.of(), List.of(), null, 0),
+            summary.get());
       }
       require(
-          digest.equals(database.selectValue("SELECT digest FROM site")),
+          digest.get().equals(database.selectValue("SELECT digest FROM site")),
           "its releases do not match their digest");
       String reconciledAt = database.selectValue("SELECT IFNULL(reconciled_at, '') FROM site");
-      return new LedgerContents(
-          siteId,
-          entries,
-          formatVersion < 4
-              ? Map.of()
-              : ImmutableMap.copyOf(database.selectRows("SELECT * FROM terms", this::parseTerms)),
-          database.selectRows(
-              "SELECT round, kind, recorded_at FROM notes ORDER BY rowid", LedgerLoader::parseNote),
+      List<SpendDoubt> doubts =
           formatVersion == 2
               ? List.of()
-              : database.selectRows("SELECT * FROM doubts ORDER BY id", LedgerLoader::parseDoubt),
-          reconciledAt.isEmpty() ? null : reconciledAt,
-          Long.parseLong(database.selectValue("SELECT closed_round FROM site")));
+              : database.selectRows("SELECT * FROM doubts ORDER BY id", LedgerLoader::parseDoubt);
+      return new Result(
+          new LedgerContents(
+              siteId,
+              entries,
+              formatVersion < 4
+                  ? Map.of()
+                  : ImmutableMap.copyOf(
+                      selectRows(database, keepsRows, "SELECT * FROM terms", this::parseTerms)),
+              selectRows(
+                  database,
+                  keepsRows,
+                  "SELECT round, kind, recorded_at FROM notes ORDER BY rowid",
+                  LedgerLoader::parseNote),
+              doubts,
+              reconciledAt.isEmpty() ? null : reconciledAt,
+              closedRound),
+          doubts.isEmpty() ? summary.get() : summary.get().withDoubt(doubts.getLast()));
     } catch (InvalidProtocolBufferException | RefusedException | IllegalArgumentException e) {
       throw new CorruptLedgerException(file, "a row cannot be parsed: " + e.getMessage());
     }
+  }
+
+  /** Maps, and thereby verifies, every row, even if it returns none. */
+  private static <T> List<T> selectRows(
+      SqlConnection database, boolean keepsRows, String sql, SqlConnection.RowMapper<T> mapper)
+      throws IOException {
+    if (keepsRows) {
+      return database.selectRows(sql, mapper);
+    }
+    database.visitRows(sql, mapper::mapRow);
+    return List.of();
   }
 
   private LedgerEntry parseEntry(ResultSet row) throws SQLException, IOException {

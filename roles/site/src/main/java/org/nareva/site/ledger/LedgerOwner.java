@@ -25,9 +25,18 @@ public final class LedgerOwner {
   public static void requireOwnFiles(NodeConfig site, Path directory) throws IOException {
     Path file = directory.resolve(Ledger.FILE_NAME);
     if (!Files.notExists(file)) {
-      LedgerContents contents = new LedgerLoader(file).loadContents();
-      requireSiteId(file, contents.siteId(), site.getSelf().id());
-      requireOwnEntry(site, file, contents.entries(), !contents.termsByRound().isEmpty());
+      var loader = new LedgerLoader(file);
+      LedgerSummary summary = loader.loadSummary();
+      requireSiteId(file, summary.siteId(), site.getSelf().id());
+      LedgerEntry highest = summary.highestSigned();
+      // The other entries matter only if the roster lacks that one's key.
+      requireOwnEntry(
+          site,
+          file,
+          highest != null && SiteHeader.hasKnownSignature(highest.signedHeader(), site.getRoster())
+              ? List.of(highest)
+              : loader.loadContents().entries(),
+          summary.hasTerms());
     }
     requireOwnEntry(
         site,

@@ -29,6 +29,11 @@ public final class SqlConnection implements AutoCloseable {
   }
 
   @FunctionalInterface
+  interface RowVisitor {
+    void visitRow(ResultSet row) throws SQLException, IOException;
+  }
+
+  @FunctionalInterface
   interface Transaction {
     void run() throws IOException;
   }
@@ -87,13 +92,17 @@ public final class SqlConnection implements AutoCloseable {
   }
 
   <T> List<T> selectRows(String sql, RowMapper<T> mapper) throws IOException {
+    List<T> results = new ArrayList<>();
+    visitRows(sql, row -> results.add(mapper.mapRow(row)));
+    return results;
+  }
+
+  void visitRows(String sql, RowVisitor visitor) throws IOException {
     try (PreparedStatement statement = connection.prepareStatement(sql);
         ResultSet rows = statement.executeQuery()) {
-      List<T> results = new ArrayList<>();
       while (rows.next()) {
-        results.add(mapper.mapRow(rows));
+        visitor.visitRow(rows);
       }
-      return results;
     } catch (SQLException failure) {
       throw wrapFailure(failure);
     }

@@ -186,6 +186,9 @@ public final class StateAdapter extends BaseStateMachine {
     reinitialize();
     committedIndexAtStart =
         LogRecovery.repairLog(storage, getAppliedIndex(), commitIndexFile, staleMarker);
+    if (!staleMarker.isPresent()) {
+      state.getArchive().discardIncompleteChanges();
+    }
     // Ratis takes whatever a killed process left in the page cache as durable.
     DurableFiles.syncRecursively(getDirectory().getRoot().toPath().resolve(".."));
   }

@@ -178,11 +178,20 @@ public final class PayloadBacklog {
     long appliedIndex = state.getAppliedIndex();
     List<BlobId> ids = findMissing();
     damaged.addAll(ids);
+    if (fetchedIndex == Long.MIN_VALUE
+        && Iterators.any(
+            Iterators.limit(archive.iterateIds(), MAX_ARCHIVE_CHECKS), this::isAbsent)) {
+      needsScan.set(true); // The directory may have been emptied.
+    }
     fetchPayloads(
         Stream.concat(ids.stream(), pushedIds.stream()).toList(), pushedIds, MAX_PARALLEL_FETCHES);
     fetchArchiveIfChanged(MAX_PARALLEL_FETCHES);
     fetchedIndex = appliedIndex;
     return findMissing().stream().filter(damaged::contains).toList();
+  }
+
+  private boolean isAbsent(BlobId id) {
+    return !store.contains(id) && archive.isRequired(id);
   }
 
   /** Calls {@link #fetchArchive} if {@link #findMissing} has omitted payloads. */
@@ -204,8 +213,7 @@ public final class PayloadBacklog {
 
   /** Checks the whole archive, and fetches what this disk lacks as {@link #fetchPayloads} does. */
   void fetchArchive(int parallelism) throws IOException, InterruptedException {
-    Iterator<BlobId> absentIds =
-        Iterators.filter(archive.iterateIds(), id -> !store.contains(id) && archive.isRequired(id));
+    Iterator<BlobId> absentIds = Iterators.filter(archive.iterateIds(), this::isAbsent);
     for (var batches = Iterators.partition(absentIds, BATCH_SIZE); batches.hasNext(); ) {
       List<BlobId> ids = batches.next();
       fetchPayloads(ids, Set.of(), parallelism);

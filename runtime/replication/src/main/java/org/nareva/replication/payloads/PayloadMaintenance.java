@@ -90,6 +90,7 @@ public final class PayloadMaintenance {
       if (node.hasAppliedMark()) {
         var _ = tryStep("deletion", this::deleteUnused);
         var _ = tryStep("sweep", this::sweepDirectory);
+        var _ = tryStep("quarantine", this::endQuarantine);
       } else {
         store.releaseArchived(backlog.archive);
       }
@@ -161,10 +162,6 @@ public final class PayloadMaintenance {
   /** A push that starts after the barrier pins its payload after {@code startNanos}. */
   private void deleteUnused() throws IOException {
     long startNanos = System.nanoTime();
-    if (!keepsInitialPayloads.getAsBoolean()) {
-      Set<BlobId> inUse = backlog.refreshUsage().inUse();
-      store.endQuarantine(id -> inUse.contains(id) || backlog.archive.contains(id));
-    }
     if (findUnused(startNanos).isEmpty()) {
       return;
     }
@@ -175,6 +172,13 @@ public final class PayloadMaintenance {
           store.deleteIfIdle(id, startNanos);
         }
       }
+    }
+  }
+
+  private void endQuarantine() throws IOException {
+    if (!keepsInitialPayloads.getAsBoolean()) {
+      Set<BlobId> inUse = backlog.refreshUsage().inUse();
+      store.endQuarantine(id -> inUse.contains(id) || backlog.archive.contains(id));
     }
   }
 
