@@ -233,7 +233,7 @@ class TaskDocumentsTest {
             "study",
             kind,
             first.forEvaluation(1, records, digest).forOneRound(0.1),
-            new EvaluationRequest(List.of(model), 1, 0.1, 0, false, null).toJson(),
+            new EvaluationRequest(List.of(model), 1, 0.1, 0, false, null, null).toJson(),
             FIRST_ROUND);
     return operator.getRoster().selectTask(task.signed()).findTaskConflict();
   }

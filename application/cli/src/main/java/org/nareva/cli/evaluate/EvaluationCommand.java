@@ -233,7 +233,8 @@ public final class EvaluationCommand implements Callable<Integer> {
         Objects.requireNonNullElse(expectedRate, rate),
         Objects.requireNonNullElse(expectedRecordCount, recordCount),
         usesAllRecords,
-        config.getRoster().findTask().map(Task::getId).orElse(null));
+        config.getRoster().findTask().map(Task::getId).orElse(null),
+        EvaluationRequest.LATEST_ESTIMATOR);
   }
 
   private static RecordSchema selectColumns(

@@ -83,12 +83,16 @@ public record OneRoundTask(CommandSpec spec, ClientOptions client, OneRoundOptio
   }
 
   private static String hashRequest(Task task) {
+    // A request that is repeated after an upgrade must not spend again.
+    JsonNode parameters = task.getParameters();
     String text =
         String.join(
             "\n",
             task.definition().getKind(),
             task.definition().getSettingsJson(),
-            task.definition().getParametersJson());
+            parameters.has("estimator")
+                ? parameters.asObject().without("estimator").toString()
+                : task.definition().getParametersJson());
     return Hashes.toHex(Hashes.compute(ByteString.copyFromUtf8(text)));
   }
 

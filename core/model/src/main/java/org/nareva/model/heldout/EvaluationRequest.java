@@ -19,6 +19,8 @@ import tools.jackson.databind.json.JsonMapper;
  * @param expectedRecordCount of all sites' held-out records, for the forecast only; 0 if unknown
  * @param includesTrainingPatients whether a model may have been trained on evaluated patients
  * @param recordsTask the id of the task whose export the sites read; null for the first task
+ * @param estimator the version of the intervals; null in release 0.5.0, whose results the audit
+ *     must still reproduce
  */
 public record EvaluationRequest(
     List<Model> models,
@@ -26,7 +28,10 @@ public record EvaluationRequest(
     double outcomeRate,
     long expectedRecordCount,
     boolean includesTrainingPatients,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String recordsTask) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String recordsTask,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer estimator) {
+  public static final int LATEST_ESTIMATOR = 2;
+
   /** Of the record limit, for each further record of the average record's patient. */
   static final double LIMIT_PER_RECORD = 1.5;
 
@@ -68,6 +73,9 @@ public record EvaluationRequest(
     if (!(outcomeRate > 0 && outcomeRate < 1)) {
       throw new IllegalArgumentException(
           "the expected outcome rate must be above 0 and below 1, not " + outcomeRate);
+    }
+    if (estimator != null && estimator != LATEST_ESTIMATOR) {
+      throw new IllegalArgumentException("estimator " + estimator + " needs a later release");
     }
     if (expectedRecordCount < 0) {
       throw new IllegalArgumentException(

@@ -37,7 +37,16 @@ final class GroupEstimator {
   private final double count;
   private final double countVariance;
 
+  private final boolean boundsClusters;
+
   GroupEstimator(ScoreLayout layout, int group, double[] total, double deviation) {
+    this(layout, group, total, deviation, /* boundsClusters= */ true);
+  }
+
+  /** Without {@code boundsClusters}, it reproduces the intervals of release 0.5.0. */
+  GroupEstimator(
+      ScoreLayout layout, int group, double[] total, double deviation, boolean boundsClusters) {
+    this.boundsClusters = boundsClusters;
     blocks =
         new NoisedBlock[] {
           new NoisedBlock(layout, ScoreLayout.getBlock(group, false), total, deviation),
@@ -180,7 +189,28 @@ final class GroupEstimator {
     }
     // The bias of a smooth distribution's AUC is quadratic in the bins' width.
     double tieFraction = computeTieFraction(model);
-    return new Linearization(auc, influences, tieFraction * tieFraction / 2);
+    double bias = tieFraction * tieFraction / 2;
+    if (boundsClusters) {
+      // Such pairs can have any order, so the margin must be half of their fraction.
+      bias = Math.max(bias, computeClusterFraction(model) / 2 / Evaluation.NORMAL_QUANTILE);
+    }
+    return new Linearization(auc, influences, bias);
+  }
+
+  /**
+   * Returns the fraction of pairs that are at most one bin apart, beyond what the pairs at a
+   * distance of two predict. It is near 0 for smooth scores, and counts the clamped and the nearly
+   * equal ones.
+   */
+  private double computeClusterFraction(int model) {
+    double pairCount = 0;
+    for (int bin = 0; bin < LENGTH; bin++) {
+      for (int other = Math.max(0, bin - 2); other < Math.min(LENGTH, bin + 3); other++) {
+        double weight = Math.abs(other - bin) == 2 ? -1.5 : 1;
+        pairCount += weight * blocks[0].histograms[model][bin] * blocks[1].histograms[model][other];
+      }
+    }
+    return Math.clamp(pairCount / (blocks[0].count * blocks[1].count), 0, 1);
   }
 
   private double computeTieFraction(int model) {

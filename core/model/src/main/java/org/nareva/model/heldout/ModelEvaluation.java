@@ -87,7 +87,14 @@ public final class ModelEvaluation implements Analysis {
   public ObjectNode estimateResult(NoisedTotal total) {
     List<GroupEstimator> groups =
         IntStream.range(0, layout.groupCount())
-            .mapToObj(group -> new GroupEstimator(layout, group, total.values(), total.deviation()))
+            .mapToObj(
+                group ->
+                    new GroupEstimator(
+                        layout,
+                        group,
+                        total.values(),
+                        total.deviation(),
+                        /* boundsClusters= */ request.estimator() != null))
             .toList();
     List<String> names = settings.listGroupNames();
     List<Row> rows = new ArrayList<>();

@@ -1,6 +1,7 @@
 package org.nareva.model.heldout;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.Arrays;
@@ -12,15 +13,21 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.nareva.model.analysis.NoisedTotal;
 import org.nareva.model.evaluation.Evaluation;
 import org.nareva.model.heldout.GroupEstimator.Estimate;
 import org.nareva.model.heldout.Population.Row;
+import org.nareva.records.EvaluationSettings;
+import org.nareva.records.RecordSchema;
 import org.opentest4j.MultipleFailuresError;
 
 /**
@@ -145,6 +152,96 @@ class GroupEstimatorTest {
             .computeFraction();
 
     assertSoftly(softly -> softly.assertThat(coveredFraction).isGreaterThan(MIN_COVERAGE));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0.001, -2",
+    "0.004, -2",
+    "0.02, -2",
+    "0.05, 1",
+    "0.2, -2",
+    "2, -3",
+    "15, -22",
+    "40, -60",
+    "1000, 0",
+    "1, 40"
+  })
+  void aucIntervalCoversWhateverTheScaleOfTheScores(double slope, double intercept) {
+    var layout = new ScoreLayout(1, 0, /* isPaired= */ false, 1, 0.1);
+    var random = new SplittableRandom(1);
+    List<List<Row>> patients =
+        Stream.generate(() -> random.nextGaussian())
+            .limit(24_000)
+            .map(
+                value ->
+                    List.of(
+                        new Row(
+                            random.nextDouble() * (1 + Math.exp(3 - 2 * value)) < 1,
+                            slope * value + intercept,
+                            value)))
+            .toList();
+    double expected = summarizeScores(Population.splitScores(patients, Row::baselineScore)).auc();
+    double[] sum = sumPatients(layout, patients);
+    Map<String, Coverage> coverages = new TreeMap<>();
+
+    for (int trial = 0; trial < TRIAL_COUNT; trial++) {
+      double deviation = trial % 2 == 0 ? DEVIATION : DEVIATION / 20;
+      double[] total =
+          Arrays.stream(sum).map(value -> random.nextGaussian(value, deviation)).toArray();
+      addEstimate(
+          coverages,
+          "auc",
+          new GroupEstimator(layout, 0, total, deviation).estimateAuc(0),
+          expected);
+    }
+
+    assertThat(coverages.get("auc").computeFraction()).isGreaterThan(MIN_COVERAGE);
+  }
+
+  /** The scores are divided between two bins, so half of the pairs tie. */
+  @Test
+  void requestOfAnEarlierReleaseKeepsItsAucInterval() {
+    String text =
+        """
+        {"models": [{"name": "own", "digest": "0", "value_count": 3, "records": null}],
+         "record_limit": 1, "outcome_rate": 0.5, "expected_record_count": 0,
+         "includes_training_patients": false%s}""";
+    RecordSchema records =
+        RecordSchema.fromJson(
+            "died",
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            RecordSchema.LATEST_ENCODING,
+            "id",
+            EvaluationSettings.DEFAULT);
+    double[] total =
+        sumPatients(
+            new ScoreLayout(1, 0, /* isPaired= */ false, 1, 0.5),
+            IntStream.range(0, 40_000)
+                .mapToObj(index -> List.of(new Row(index % 2 == 0, -2, 0)))
+                .toList());
+    Function<String, Double> estimateUpper =
+        suffix ->
+            new ModelEvaluation(
+                    EvaluationRequest.parse(
+                        EvaluationRequest.JSON.readTree(text.formatted(suffix))),
+                    records)
+                .estimateResult(new NoisedTotal(total, 0.01, 8))
+                .get("rows")
+                .valueStream()
+                .filter(row -> row.get("statistic").asString().equals("auc"))
+                .findAny()
+                .orElseThrow()
+                .get("upper")
+                .asDouble();
+
+    assertThat(estimateUpper.apply("")).isCloseTo(0.5 + 1.96 / 8, within(0.001));
+    assertThat(estimateUpper.apply(", \"estimator\": 2")).isEqualTo(1);
   }
 
   @Test
