@@ -136,6 +136,27 @@ assert list(nareva.map_patients(run_region, [1, 2], worker_count=2)) == [1, 2]
     )
 
 
+def test_patient_can_use_scikit_learn_after_the_caller() -> None:
+    """It uses the environment's OpenMP runtime, which under conda is LLVM's."""
+    pytest.importorskip("sklearn")
+    code = """
+import signal, nareva, numpy
+from sklearn.ensemble import HistGradientBoostingClassifier
+rows = numpy.random.default_rng(0).normal(size=(2000, 5))
+trees = HistGradientBoostingClassifier(max_iter=5).fit(rows, rows[:, 0] > 0)
+def score_rows(patient):
+    signal.alarm(30)  # Ends a process that hangs.
+    return len(trees.decision_function(patient))
+assert list(nareva.map_patients(score_rows, [rows[:1], rows[1:3]], worker_count=2)) == [1, 2]
+"""
+    subprocess.run(
+        [sys.executable, "-c", code],
+        cwd=Path(nareva.__file__).parents[1],
+        env=os.environ | {"OMP_NUM_THREADS": "4"},
+        check=True,
+    )
+
+
 def test_skips_only_a_patient_whose_call_fails(capfd: pytest.CaptureFixture[str]) -> None:
     def compute_update(patient: str) -> str:
         if patient == "crash":

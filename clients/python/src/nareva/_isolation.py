@@ -28,7 +28,7 @@ Result = TypeVar("Result")
 
 _MAX_DEFAULT_WORKER_COUNT = 8
 _PROCESS_DIRECTORY = Path("/proc/self")
-_OMP_PAUSE_SOFT = 1
+_OMP_PAUSE_HARD = 2
 
 
 def map_patients(
@@ -85,7 +85,9 @@ def _run_worker(compute_update: Callable[[Any], Any]) -> Iterator[Connection]:
     runtimes = _list_openmp_runtimes()
     for runtime in runtimes:
         if hasattr(runtime, "omp_pause_resource_all"):
-            runtime.omp_pause_resource_all(_OMP_PAUSE_SOFT)
+            thread_count = runtime.omp_get_max_threads()
+            runtime.omp_pause_resource_all(_OMP_PAUSE_HARD)
+            runtime.omp_set_num_threads(thread_count)
 
     def serve_requests() -> None:
         connection.close()  # The worker must see the end of the stream if the caller is killed.
@@ -109,9 +111,11 @@ def _run_worker(compute_update: Callable[[Any], Any]) -> Iterator[Connection]:
 
 
 def _list_openmp_runtimes() -> list[ctypes.CDLL]:
-    """Return the loaded copies of GNU OpenMP. Other runtimes handle a fork themselves."""
+    """Return the loaded OpenMP runtimes of GNU, Intel and LLVM."""
     maps = _PROCESS_DIRECTORY / "maps"
-    paths = re.findall(rb"(?m) (/.*/libgomp[^/ \n]*)$", maps.read_bytes() if maps.exists() else b"")
+    paths = re.findall(
+        rb"(?m) (/.*/lib[gi]?omp[-.5][^/ \n]*)$", maps.read_bytes() if maps.exists() else b""
+    )
     return [ctypes.CDLL(os.fsdecode(path), os.RTLD_NOLOAD) for path in set(paths)]
 
 
