@@ -206,7 +206,7 @@ class GroupEstimatorTest {
         """
         {"models": [{"name": "own", "digest": "0", "value_count": 3, "records": null}],
          "record_limit": 1, "outcome_rate": 0.5, "expected_record_count": 0,
-         "includes_training_patients": false%s}""";
+         "includes_training_patients": false""";
     RecordSchema records =
         RecordSchema.fromJson(
             "died",
@@ -228,8 +228,7 @@ class GroupEstimatorTest {
     Function<String, Double> estimateUpper =
         suffix ->
             new ModelEvaluation(
-                    EvaluationRequest.parse(
-                        EvaluationRequest.JSON.readTree(text.formatted(suffix))),
+                    EvaluationRequest.parse(EvaluationRequest.JSON.readTree(text + suffix + "}")),
                     records)
                 .estimateResult(new NoisedTotal(total, 0.01, 8))
                 .get("rows")
