@@ -27,6 +27,7 @@ import org.nareva.keyholder.checkpoint.HolderCheckpoint;
 import org.nareva.keyholder.checkpoint.RosterVotes;
 import org.nareva.keyholder.checkpoint.WatermarkSection;
 import org.nareva.storage.DurableFiles;
+import org.nareva.storage.TaskFailures;
 import org.nareva.transport.RosterService;
 import org.nareva.transport.RpcServer;
 import org.slf4j.Logger;
@@ -67,7 +68,10 @@ public final class KeyHolderNode implements AutoCloseable {
     long intervalMillis = DISK_PROBE_INTERVAL.toMillis();
     var _ =
         diskProber.scheduleWithFixedDelay(
-            file::probeDisk, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+            TaskFailures.reportFailures(file::probeDisk),
+            intervalMillis,
+            intervalMillis,
+            TimeUnit.MILLISECONDS);
   }
 
   /** Starts serving at the node's API address. {@code listener} must be thread-safe. */

@@ -3,6 +3,7 @@ package org.nareva.site;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -390,7 +391,7 @@ public final class SiteNode implements AutoCloseable {
       if (task.getOpenTaskIdsCount() > 0) {
         tasks.retainTasks(task.getOpenTaskIdsList());
       }
-    } catch (IOException failure) {
+    } catch (IOException | UncheckedIOException failure) {
       LOGGER.warn("{} cannot delete the files of an ended task", siteId, failure);
     }
   }
@@ -398,7 +399,7 @@ public final class SiteNode implements AutoCloseable {
   private void deletePayloads(long lastRound) {
     try {
       PlatformTask.run(() -> site.outbox().deletePayloads(lastRound));
-    } catch (IOException failure) {
+    } catch (IOException | UncheckedIOException | DirectoryIteratorException failure) {
       LOGGER.warn("{} cannot delete the payloads up to round {}", siteId, lastRound, failure);
     }
   }

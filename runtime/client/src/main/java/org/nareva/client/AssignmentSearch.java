@@ -181,10 +181,7 @@ final class AssignmentSearch implements AutoCloseable {
     try {
       for (int pollCount = 1; ; pollCount++) {
         Member member = replicas.get(index);
-        ManagedChannel channel =
-            channels.computeIfAbsent(member.id(), _ -> Channels.open(config, member));
-        if (!pollReplica(
-            new Replica(member.id(), ClientInterceptors.intercept(channel, interceptors)))) {
+        if (!pollReplica(member)) {
           index = (index + 1) % replicas.size();
         }
         Thread.sleep(pollCount < FAST_POLL_COUNT ? POLL_INTERVAL : SLOW_POLL_INTERVAL);
@@ -194,12 +191,16 @@ final class AssignmentSearch implements AutoCloseable {
     }
   }
 
-  private boolean pollReplica(Replica replica) throws InterruptedException {
+  private boolean pollReplica(Member member) throws InterruptedException {
     try {
+      ManagedChannel channel =
+          channels.computeIfAbsent(member.id(), _ -> Channels.open(config, member));
+      var replica = new Replica(member.id(), ClientInterceptors.intercept(channel, interceptors));
       ReplicaStatus status = replica.requestStatus(POLL_TIMEOUT).get();
       listener.accept(status.getAssignmentRound(), status.getAssignment());
       return !status.getLeaderId().isEmpty();
-    } catch (ExecutionException _) {
+    } catch (ExecutionException | IllegalArgumentException _) {
+      // A format-1 roster can list an address that gRPC rejects.
       return false;
     }
   }

@@ -107,7 +107,7 @@ final class Delivery {
               payload,
               0,
               () -> {});
-    } catch (IOException | StatusException | InterruptedException e) {
+    } catch (IOException | StatusException | InterruptedException | RuntimeException e) {
       LOGGER.debug("the copy to {} failed: {}", follower.id(), e.getMessage());
     }
   }

@@ -1,7 +1,6 @@
 package org.nareva.client;
 
 import io.grpc.StatusRuntimeException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -58,7 +57,7 @@ final class RosterFetcher {
       var _ = new RosterExchange(config, timeout).exchangeOnChannel(replica.channel(), role);
     } catch (StatusRuntimeException e) {
       LOGGER.debug("{} got no roster from {}", selfId, replica.id(), e);
-    } catch (UncheckedIOException | IllegalArgumentException e) {
+    } catch (RuntimeException e) {
       LOGGER.warn("{} cannot adopt the roster of {}: {}", selfId, replica.id(), e.toString());
     }
   }

@@ -1,6 +1,5 @@
 package org.nareva.client;
 
-import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -80,7 +79,7 @@ public final class TransferMonitor {
           if (childCount > 0 && comparisonPermit.tryAcquire()) {
             try {
               compareLinks(childCount);
-            } catch (IOException | StatusRuntimeException e) {
+            } catch (IOException | RuntimeException e) {
               LOGGER.debug("the links to group {} were not compared", groupId, e);
             } finally {
               comparisonPermit.release();

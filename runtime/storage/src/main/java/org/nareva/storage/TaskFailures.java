@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 
-/** Passes the failure of an I/O task to the thread that waits for it. */
+/** Passes the failure of a task to the thread that waits for it, or to the process. */
 public final class TaskFailures {
   private TaskFailures() {}
 
@@ -15,6 +15,21 @@ public final class TaskFailures {
     } catch (ExecutionException e) {
       throw unwrapCause(e);
     }
+  }
+
+  /**
+   * Returns {@code task} for a scheduled executor, which would store its exception in a future that
+   * nobody reads and stop repeating it. The exception counts as uncaught instead.
+   */
+  public static Runnable reportFailures(Runnable task) {
+    return () -> {
+      try {
+        task.run();
+      } catch (RuntimeException | Error e) {
+        Thread thread = Thread.currentThread();
+        thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
+      }
+    };
   }
 
   /** Throws an unchecked cause of {@code failure}, and returns any other as an IOException. */

@@ -23,6 +23,7 @@ import org.nareva.monitoring.EventLogs;
 import org.nareva.monitoring.Monitor;
 import org.nareva.monitoring.PrometheusMonitor;
 import org.nareva.monitoring.QueuedLogOutput;
+import org.nareva.storage.TaskFailures;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ExitCode;
@@ -52,6 +53,7 @@ public abstract class NodeCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     CompilerWorkaround.requireEnabled();
     QueuedLogOutput.install();
+    ProcessExit.installExceptionHandler();
     if (exitWithParent) {
       ParentWatchdog.start();
     }
@@ -79,10 +81,11 @@ public abstract class NodeCommand implements Callable<Integer> {
       var warnings = new CertificateWarnings(config);
       Logger log = EventLogs.getLogger(config.getSelf().id());
       Runnable logWarnings =
-          () ->
-              warnings
-                  .pollWarnings(Instant.now())
-                  .forEach(each -> log.atLevel(each.level()).log(each.message()));
+          TaskFailures.reportFailures(
+              () ->
+                  warnings
+                      .pollWarnings(Instant.now())
+                      .forEach(each -> log.atLevel(each.level()).log(each.message())));
       config.addRosterListener(() -> timer.execute(logWarnings));
       var _ =
           timer.scheduleWithFixedDelay(
@@ -131,6 +134,7 @@ public abstract class NodeCommand implements Callable<Integer> {
   }
 
   private void closeResources() {
+    ProcessExit.recordShutdown();
     for (AutoCloseable resource : resources) {
       try {
         resource.close();

@@ -1,13 +1,10 @@
 package org.nareva.cli.node;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.time.Duration;
 
 /** Ends a child process when its parent does, even if the parent gets SIGKILL. */
 public final class ParentWatchdog {
-  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
 
   private ParentWatchdog() {}
 
@@ -22,8 +19,6 @@ public final class ParentWatchdog {
     } catch (IOException _) {
       // A broken pipe also means that the parent has ended.
     }
-    Thread.ofPlatform().daemon().start(() -> System.exit(0));
-    Uninterruptibles.sleepUninterruptibly(SHUTDOWN_TIMEOUT);
-    Runtime.getRuntime().halt(1);
+    ProcessExit.startExit(0);
   }
 }

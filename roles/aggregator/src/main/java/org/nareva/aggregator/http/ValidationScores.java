@@ -1,7 +1,6 @@
 package org.nareva.aggregator.http;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
@@ -119,7 +118,7 @@ final class ValidationScores implements AutoCloseable {
         if (!aucByVersion.containsKey(number)) {
           aucByVersion.put(number, computeAuc(validation, state, number));
         }
-      } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
+      } catch (IOException | RuntimeException e) {
         if (!failed) {
           // The cause names local paths and columns, so it is logged and not served.
           LOGGER.warn(

@@ -329,8 +329,8 @@ public final class KeyHolders implements AutoCloseable {
                       Optional<T> result = Optional.empty();
                       try {
                         result = Optional.of(call.apply(index));
-                      } catch (RefusedException e) {
-                        // A holder that is down or refuses is left out; the caller counts the rest.
+                      } catch (RefusedException | IllegalArgumentException _) {
+                            // A holder that is down, refuses or has an invalid address is left out.
                       } finally {
                         queue.add(new Reply<>(index, result));
                       }

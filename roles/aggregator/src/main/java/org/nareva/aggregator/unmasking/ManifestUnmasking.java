@@ -245,7 +245,7 @@ public final class ManifestUnmasking implements AutoCloseable {
     while (true) {
       try {
         return step.run();
-      } catch (IOException | RefusedException e) {
+      } catch (IOException | RuntimeException e) {
         RefusedException refusal = GroupFailures.convertToRefusal(e);
         if (!refusal.isRetryable()) {
           throw refusal;

@@ -27,7 +27,6 @@ import org.nareva.aggregator.v1.RecoveryCommand;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.Summary;
 import org.nareva.client.Blobs;
-import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Version;
@@ -246,7 +245,7 @@ public final class FileRepair implements AutoCloseable {
       for (long number : numbers) {
         var _ = repairVersion((int) number);
       }
-    } catch (IOException | RefusedException e) {
+    } catch (IOException | RuntimeException e) {
       replica.listener.accept(new AggregatorEvent.StepFailed("RecoverFile", e));
     }
   }

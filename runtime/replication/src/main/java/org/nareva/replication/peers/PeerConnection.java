@@ -24,6 +24,7 @@ import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.Futures;
 import org.nareva.replication.GroupConfig;
+import org.nareva.storage.TaskFailures;
 
 /**
  * Concurrent calls over one connection to a peer, which is dialled whenever a call finds none. Each
@@ -199,7 +200,10 @@ final class PeerConnection implements FrameChannel.Endpoint {
     }
     timeoutCheckNanos = deadlineNanos;
     timeoutCheck =
-        timer.schedule(this::failExpiredCalls, deadlineNanos - System.nanoTime(), NANOSECONDS);
+        timer.schedule(
+            TaskFailures.reportFailures(this::failExpiredCalls),
+            deadlineNanos - System.nanoTime(),
+            NANOSECONDS);
   }
 
   private void failExpiredCalls() {
