@@ -1,12 +1,8 @@
 package org.nareva.aggregator.spend;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.nareva.aggregator.checkpoint.HolderConnections;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.RosterUpdates;
@@ -32,12 +28,12 @@ import org.nareva.protocol.v1.UnrecordedRounds;
 
 /** The national leader's handlers for recording and reading the sites' spends. */
 public final class SpendRegistry {
-  private record RosterTerms(long version, Set<String> siteIds, long allowance) {}
 
   private final LocalReplica replica;
   private final HolderSpendReader holderSpends;
-  private final Map<CommittedRoster, RosterTerms> termsCache = new HashMap<>();
+  private final SiteAllowances allowances = new SiteAllowances();
   private final Format1Headers format1Headers = new Format1Headers();
+  private long lastReadVersion;
 
   public SpendRegistry(LocalReplica replica, HolderConnections holders) {
     this.replica = replica;
@@ -69,7 +65,9 @@ public final class SpendRegistry {
     List<Signed> holderAnswers =
         request.getNonce().isEmpty() ? List.of() : holderSpends.readAnswers(request);
     GroupState state = replica.readLinearizable();
-    List<RosterTerms> rosters = state.getMissedRoundsCount() == 0 ? List.of() : readTerms(state);
+    if (state.getMissedRoundsCount() > 0) {
+      readNewRosters(state);
+    }
     boolean mayBeInLostRoster =
         SpendRecords.lacksRosters(state) && replica.getRoster().wasSiteRemoved(siteId);
     SpendRecord.Builder record =
@@ -77,14 +75,9 @@ public final class SpendRegistry {
             state,
             siteId,
             version ->
-                rosters.stream()
-                    .filter(
-                        terms ->
-                            mayBeInLostRoster
-                                || (terms.version() <= version && terms.siteIds().contains(siteId)))
-                    .mapToLong(RosterTerms::allowance)
-                    .max()
-                    .orElse(0))
+                mayBeInLostRoster
+                    ? allowances.getHighestAllowance()
+                    : allowances.getAllowance(siteId, version))
             .toBuilder();
     // A task's first record is certified before its first round, so no restore loses a task.
     for (UnrecordedRounds.Builder rounds : record.getUnrecordedBuilderList()) {
@@ -101,22 +94,17 @@ public final class SpendRegistry {
   }
 
   /** Synchronized, so that sites that start together cause one read of each roster. */
-  private synchronized List<RosterTerms> readTerms(GroupState state) throws IOException {
-    List<RosterTerms> result = new ArrayList<>();
+  private synchronized void readNewRosters(GroupState state) throws IOException {
     for (CommittedRoster entry : state.getRostersList()) {
-      RosterTerms terms = termsCache.get(entry);
-      if (terms == null) {
+      if (entry.getVersion() > lastReadVersion) {
         Roster roster = RosterUpdates.readRoster(replica, entry);
-        terms =
-            new RosterTerms(
-                roster.getVersion(),
-                roster.getSites().stream().map(Member::id).collect(Collectors.toUnmodifiableSet()),
-                roster.getSettings().budget().getAllowance());
-        termsCache.put(entry, terms);
+        allowances.addRoster(
+            roster.getVersion(),
+            Lists.transform(roster.getSites(), Member::id),
+            roster.getSettings().budget().getAllowance());
+        lastReadVersion = entry.getVersion();
       }
-      result.add(terms);
     }
-    return result;
   }
 
   private void requireSiteOf(String regionId, String siteId) {
