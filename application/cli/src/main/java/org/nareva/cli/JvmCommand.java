@@ -9,6 +9,7 @@ import org.nareva.config.ConfigException;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.PrivacyUnit;
 import org.nareva.config.Role;
+import org.nareva.config.Roster;
 import org.nareva.config.Settings;
 import org.nareva.derivation.SuppliedModel;
 import org.nareva.masking.Segment;
@@ -81,6 +82,12 @@ public final class JvmCommand {
   private static final int LBFGS_FEATURE_SIZE = 450;
   private static final int PATIENT_FEATURE_SIZE = 90;
 
+  /** The sites that a regional replica's smallest heap covers. */
+  private static final int BASE_HEAP_SITE_COUNT = 256;
+
+  /** An idle connection takes 19 kB. The rest is for a round, and for sites that join later. */
+  private static final long REGIONAL_HEAP_SIZE_PER_SITE = 48 << 10;
+
   private JvmCommand() {}
 
   /** Prints the options for {@code bin/nareva}, one on each line. */
@@ -105,6 +112,12 @@ public final class JvmCommand {
     try {
       NodeConfig config = NodeConfig.load(paths.getFirst());
       Settings settings = config.getRoster().getSettings();
+      if (config.getSelf().role() == Role.REGION) {
+        long heapSize =
+            computeHeapSize(Role.REGION, settings, paths.size())
+                + paths.size() * computeSiteHeapSize(config);
+        return createOptionsWithHeap(Role.REGION, settings.dimension(), paths.size(), heapSize);
+      }
       return paths.size() == 1 && config.getTrainer().isPresent()
           ? createOptionsWithHeap(
               Role.SITE, settings.dimension(), 1, computeStreamingHeapSize(settings.unit(), 1))
@@ -290,6 +303,17 @@ public final class JvmCommand {
   /** A site holds vectors only while it computes, which at most one site for each core does. */
   private static int countBusyNodes(int nodeCount) {
     return Math.min(nodeCount, Runtime.getRuntime().availableProcessors());
+  }
+
+  /** Returns a regional replica's heap for the sites that it may serve, also as a standby. */
+  private static long computeSiteHeapSize(NodeConfig replica) {
+    Roster roster = replica.getRoster();
+    int siteCount =
+        roster.getRegionIds().stream()
+            .filter(regionId -> roster.isHost(replica.getSelf(), regionId))
+            .mapToInt(regionId -> roster.getSites(regionId).size())
+            .sum();
+    return Math.max(0, siteCount - BASE_HEAP_SITE_COUNT) * REGIONAL_HEAP_SIZE_PER_SITE;
   }
 
   /** Returns the heap of sites with own trainers, whose vectors stay in files at any dimension. */

@@ -6,11 +6,17 @@ import static org.nareva.cli.CommandResult.runCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.config.FederationDirectory;
+import org.nareva.config.FederationFile;
+import org.nareva.config.Provisioner;
 import org.nareva.config.Role;
+import org.nareva.config.Roster;
+import org.nareva.config.Schedule;
+import org.nareva.config.Settings;
 
 class JvmCommandTest {
   @TempDir static Path directory;
@@ -44,6 +50,20 @@ class JvmCommandTest {
             JvmCommand.findOptions(
                 "site", getNodeFile("north-site-0"), getNodeFile("north-site-1")))
         .isEqualTo(JvmCommand.createOptions(Role.SITE, 9_000_000, 2));
+  }
+
+  @Test
+  void regionalHeapCoversItsSitesAndThoseOfARegionThatItMayAdopt(@TempDir Path large)
+      throws Exception {
+    Settings settings = Settings.create(4096, Settings.DEFAULT_BUDGET, 8, Schedule.DEFAULT);
+    FederationDirectory federation =
+        Provisioner.create(
+            FederationFile.createLocal(settings, List.of(600, 8), 1, 1), large.resolve("nodes"));
+    Roster roster = federation.loadOperator().getRoster();
+    for (String regionId : roster.getRegionIds()) {
+      Path file = federation.getNodeFile(roster.getReplicas(regionId).getFirst().id());
+      assertThat(JvmCommand.findOptions("aggregator", file.toString())).contains("-Xmx120m");
+    }
   }
 
   @Test

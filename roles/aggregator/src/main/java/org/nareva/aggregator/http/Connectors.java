@@ -4,11 +4,13 @@ import java.security.GeneralSecurityException;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
+import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.jspecify.annotations.Nullable;
 import org.nareva.config.HttpConfig;
@@ -33,12 +35,14 @@ final class Connectors {
       tls.setSslContext(createContext(credentials));
       http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
     }
+    ConnectionFactory[] factories =
+        AbstractConnectionFactory.getFactories(tls, new HttpConnectionFactory(http));
+    if (factories[0] instanceof SslConnectionFactory encryption) {
+      // Each slow reader would keep an unsent TLS record in the heap.
+      encryption.setDirectBuffersForEncryption(true);
+    }
     ServerConnector connector =
-        new ServerConnector(
-            server,
-            /* acceptors= */ 1,
-            /* selectors= */ 1,
-            AbstractConnectionFactory.getFactories(tls, new HttpConnectionFactory(http)));
+        new ServerConnector(server, /* acceptors= */ 1, /* selectors= */ 1, factories);
     connector.setHost(config.listen().host());
     connector.setPort(config.listen().port());
     connector.setAcceptQueueSize(ReadApi.MAX_CONNECTIONS);

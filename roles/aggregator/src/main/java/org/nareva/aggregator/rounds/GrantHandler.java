@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.GrantPolicy;
@@ -36,6 +37,9 @@ final class GrantHandler {
   private record Snapshot(
       Round round, GrantPolicy policy, long lastCommitNanos, long createdAtNanos) {}
 
+  /** A snapshot scans all sites, so their heartbeats share one for this long for each site. */
+  private static final long SHARING_NANOS_PER_SITE = 20_000;
+
   private final LocalReplica replica;
   private final ChildMonitor children;
   private final Supplier<RoundSubscription> subscription;
@@ -46,6 +50,11 @@ final class GrantHandler {
 
   /** By site, the requests whose last answer was a retryable refusal. */
   private final Map<String, GrantRequest> waitingRequests = new TreeMap<>();
+
+  private final Object sharingLock = new Object();
+
+  /** Guarded by {@link #sharingLock}. */
+  private @Nullable Snapshot sharedSnapshot;
 
   GrantHandler(
       LocalReplica replica,
@@ -61,11 +70,19 @@ final class GrantHandler {
   synchronized void startTerm() {
     lastGrants.clear();
     waitingRequests.clear();
+    synchronized (sharingLock) {
+      sharedSnapshot = null;
+    }
   }
 
-  /** Returns an issuer that decides all its requests on the state at the first. */
-  RoundRole.GrantIssuer createIssuer() {
-    Supplier<Snapshot> snapshot = Suppliers.memoize(this::takeSnapshot);
+  /**
+   * Returns an issuer that decides all its requests on the state at the first.
+   *
+   * @param isShared whether a recent snapshot of the same round suffices, which shortens a grant
+   */
+  RoundRole.GrantIssuer createIssuer(boolean isShared) {
+    Supplier<Snapshot> snapshot =
+        Suppliers.memoize(isShared ? this::getSharedSnapshot : this::takeSnapshot);
     return (siteId, request, receivedAtNanos) ->
         answerRequest(snapshot.get(), siteId, request, receivedAtNanos);
   }
@@ -140,6 +157,24 @@ final class GrantHandler {
       var _ = replica.getSpec(round.getSpec());
     }
     return decision;
+  }
+
+  private Snapshot getSharedSnapshot() {
+    synchronized (sharingLock) {
+      Snapshot snapshot = sharedSnapshot;
+      if (snapshot == null || !isCurrent(snapshot)) {
+        snapshot = takeSnapshot();
+        sharedSnapshot = snapshot;
+      }
+      return snapshot;
+    }
+  }
+
+  private boolean isCurrent(Snapshot snapshot) {
+    return snapshot.lastCommitNanos() == replica.applied.getAppliedAtNanos()
+        && snapshot.round().equals(replica.getRound())
+        && System.nanoTime() - snapshot.createdAtNanos()
+            < SHARING_NANOS_PER_SITE * snapshot.round().getChildrenCount();
   }
 
   private Snapshot takeSnapshot() {

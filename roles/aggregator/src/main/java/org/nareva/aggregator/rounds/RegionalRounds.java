@@ -163,8 +163,8 @@ public class RegionalRounds implements RoundRole {
   }
 
   @Override
-  public Optional<GrantIssuer> createGrantIssuer() {
-    return Optional.of(grants.createIssuer());
+  public Optional<GrantIssuer> createGrantIssuer(boolean isShared) {
+    return Optional.of(grants.createIssuer(isShared));
   }
 
   @Override

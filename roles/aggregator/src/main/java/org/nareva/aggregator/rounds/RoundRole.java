@@ -92,7 +92,7 @@ public interface RoundRole {
   }
 
   /** Returns a region's issuer for the requests of one instant. */
-  default Optional<GrantIssuer> createGrantIssuer() {
+  default Optional<GrantIssuer> createGrantIssuer(boolean isShared) {
     return Optional.empty();
   }
 

@@ -4,9 +4,9 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -57,8 +57,8 @@ public final class Subscriptions {
   private final RoundRole role;
   private final ChildMonitor children;
 
-  /** By member and child: a deposed regional leader and its successor can both have one. */
-  private final Map<String, Stream> streams = new ConcurrentHashMap<>();
+  /** By child and member: a deposed regional leader and its successor can both have one. */
+  private final NavigableMap<String, Stream> streams = new ConcurrentSkipListMap<>();
 
   private volatile @Nullable Directives lastDirectives;
 
@@ -85,7 +85,7 @@ public final class Subscriptions {
         RegionalRecords.findAnnouncement(timed.state(), replica.applied.files::isCopied);
     long rosterVersion = replica.getRoster().getVersion();
     Directives directives = createDirectives();
-    Optional<RoundRole.GrantIssuer> issuer = role.createGrantIssuer();
+    Optional<RoundRole.GrantIssuer> issuer = role.createGrantIssuer(/* isShared= */ false);
     for (Stream stream : streams.values()) {
       if (stream.rosterVersion != rosterVersion
           || clock.hasElapsed(stream.openedAtNanos, MAX_STREAM_AGE)) {
@@ -170,7 +170,7 @@ public final class Subscriptions {
 
     Stream(Member member, String childId, ServerCallStreamObserver<RoundView> response) {
       this.member = member;
-      key = member.id() + "/" + childId;
+      key = childId + "\0" + member.id();
       this.childId = childId;
       this.response = response;
     }
@@ -190,7 +190,8 @@ public final class Subscriptions {
         reportReceivedAtNanos = System.nanoTime();
         openRequest = report.hasGrantRequest() ? report.getGrantRequest() : null;
         sendAcknowledgement(
-            selectDirective(getRecentDirectives()), answerOpenRequest(role.createGrantIssuer()));
+            selectDirective(getRecentDirectives()),
+            answerOpenRequest(role.createGrantIssuer(/* isShared= */ true)));
       }
     }
 
@@ -342,8 +343,8 @@ public final class Subscriptions {
         ended = true;
         response.onError(Refusals.toStatusException(new RefusedException(reason, detail)));
         streams.remove(key, this);
-        if (streams.values().stream()
-            .noneMatch(other -> other.childId.equals(childId) && other.isAssignee())) {
+        if (streams.subMap(childId + "\0", childId + "\1").values().stream()
+            .noneMatch(Stream::isAssignee)) {
           children.recordDisconnection(childId);
         }
       }
