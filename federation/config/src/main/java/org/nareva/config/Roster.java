@@ -47,7 +47,9 @@ public final class Roster {
   /** Every header repeats the name. */
   private static final int MAX_NAME_SIZE = 128;
 
-  private static final int MAX_TASK_VIEW_COUNT = 256;
+  /** In bytes of definitions. A parsed query takes about ten times its definition's size. */
+  private static final int MAX_TASK_VIEW_WEIGHT = 512 << 10;
+
   static final int FORMAT_VERSION = 2;
   static final String DOMAIN = "nareva.roster.v1";
 
@@ -90,7 +92,7 @@ public final class Roster {
   private final Roster base;
 
   private final @Nullable Task task;
-  private final boolean isTaskAuthorized;
+  private final Supplier<Boolean> isTaskAuthorized;
   private final Cache<Signed, Roster> taskViews;
   private final Supplier<Optional<Analysis>> analysis = Suppliers.memoize(this::parseAnalysis);
   private final Supplier<Optional<String>> taskConflict =
@@ -139,15 +141,20 @@ public final class Roster {
     totalWeight = sites.stream().map(Member::weight).reduce(0.0, Double::sum);
     base = this;
     task = null;
-    isTaskAuthorized = true;
-    taskViews = CacheBuilder.newBuilder().maximumSize(MAX_TASK_VIEW_COUNT).build();
+    isTaskAuthorized = () -> true;
+    taskViews =
+        CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(MAX_TASK_VIEW_WEIGHT)
+            .weigher((Signed definition, Roster _) -> definition.getSerializedSize())
+            .build();
     validate();
   }
 
   private Roster(Roster base, Task task) {
     this.base = base;
     this.task = task;
-    isTaskAuthorized = task.isAuthorizedBy(base);
+    isTaskAuthorized = Suppliers.memoize(() -> task.isAuthorizedBy(base));
     settings = task.mergeSettings(base.settings);
     taskViews = base.taskViews;
     signed = base.signed;
@@ -240,7 +247,7 @@ public final class Roster {
 
   /** Returns whether the root, or an operator of this roster, has signed the selected task. */
   public boolean isTaskAuthorized() {
-    return isTaskAuthorized;
+    return isTaskAuthorized.get();
   }
 
   /** Returns why the selected task can have no round under this roster. */

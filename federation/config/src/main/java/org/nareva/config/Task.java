@@ -96,6 +96,15 @@ public record Task(Signed signed, TaskDefinition definition) {
     }
   }
 
+  /** Reads only the kind of an untrusted document. Returns false if that is malformed or empty. */
+  public static boolean declaresOneRound(Signed signed) {
+    try {
+      return TaskKind.parse(TaskDefinition.parseFrom(signed.getBody()).getKind()).isOneRound();
+    } catch (InvalidProtocolBufferException | ConfigException _) {
+      return false;
+    }
+  }
+
   /** Returns the id of the task that a user calls {@code name}. */
   public static String parseName(String name) {
     ConfigException.require(

@@ -91,12 +91,13 @@ final class ChainSummary {
     String id = version.getTask().getId();
     TaskIndex.Entry task =
         entriesById.computeIfAbsent(
-            id, _ -> new TaskIndex.Entry(id, version.getTask().getDefinition(), IntList.EMPTY, 0));
+            id,
+            _ ->
+                new TaskIndex.Entry(
+                    id, IntList.EMPTY, Task.declaresOneRound(version.getTask().getDefinition())));
     entriesById.put(
-        id,
-        new TaskIndex.Entry(
-            task.id(),
-            task.definition(),
+        task.id(),
+        task.withVersions(
             ((IntList) task.numbers()).append(number),
             task.trainedCount() + (version.getRound() > 0 && !id.equals(Task.FIRST_ID) ? 1 : 0)));
     if (version.getApprovedVersion() > 0) {

@@ -1,11 +1,16 @@
 package org.nareva.documents;
 
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.nareva.config.ConfigException;
 import org.nareva.config.Roster;
+import org.nareva.config.Settings;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.TaskPosition;
+import org.nareva.protocol.v1.TaskTerms;
+import org.nareva.records.RecordSchema;
 
 /** Checks of a task's untrusted definition, which fail with a typed refusal. */
 public final class TaskDefinitions {
@@ -25,6 +30,31 @@ public final class TaskDefinitions {
     } catch (ConfigException e) {
       throw new RefusedException(Reason.MALFORMED, String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Returns the terms of the task that {@code selected} has selected. */
+  public static TaskTerms createTerms(Roster selected) {
+    Settings settings = selected.getSettings();
+    TaskTerms.Builder terms =
+        TaskTerms.newBuilder()
+            .setKind(selected.getTaskKind().toString())
+            .setDimension(settings.dimension())
+            .setMechanism(RoundSpec.selectMechanism(settings))
+            .setPeriodNanos(TimeUnit.NANOSECONDS.convert(settings.schedule().period()))
+            .setShare(settings.budget().share())
+            .setTaskCap(settings.budget().getTaskCap())
+            .setAllowance(settings.budget().getAllowance())
+            .setPlannedRoundCount(settings.countRounds())
+            .setMaxRounds(settings.schedule().maxRounds());
+    selected
+        .findTask()
+        .ifPresent(
+            task ->
+                terms
+                    .setFirstRound(task.definition().getFirstRound())
+                    .setIgnoresPause(task.definition().getIgnoresPause()));
+    Optional.ofNullable(settings.records()).map(RecordSchema::label).ifPresent(terms::setLabel);
+    return terms.build();
   }
 
   /** As {@link #verify}, for the record that adds the task. */

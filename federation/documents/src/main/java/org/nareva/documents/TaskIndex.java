@@ -7,12 +7,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.nareva.config.Roster;
 import org.nareva.config.Task;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.TaskPosition;
+import org.nareva.protocol.v1.TaskTerms;
 import org.nareva.protocol.v1.Version;
 import org.nareva.protocol.v1.VersionOrBuilder;
 
@@ -21,14 +23,49 @@ import org.nareva.protocol.v1.VersionOrBuilder;
  * chain, so whatever certifies or recovers it does so for every task. Immutable.
  */
 public final class TaskIndex {
-  /**
-   * One task.
-   *
-   * @param definition empty for the first task
-   * @param numbers the number of each version's record, indexed by the task's own number
-   * @param trainedCount the versions that rounds produced; not counted for the first task
-   */
-  public record Entry(String id, Signed definition, List<Integer> numbers, int trainedCount) {
+  /** One task. Its definition stays in its first record, which may be off the heap. */
+  public static final class Entry {
+    private final String id;
+    private final List<Integer> numbers;
+    private final int trainedCount;
+    private final boolean isOneRound;
+    private final TaskCache cache;
+
+    Entry(String id, List<Integer> numbers, boolean isOneRound) {
+      this(id, numbers, 0, isOneRound, new TaskCache());
+    }
+
+    private Entry(
+        String id, List<Integer> numbers, int trainedCount, boolean isOneRound, TaskCache cache) {
+      this.id = id;
+      this.numbers = numbers;
+      this.trainedCount = trainedCount;
+      this.isOneRound = isOneRound;
+      this.cache = cache;
+    }
+
+    Entry withVersions(List<Integer> numbers, int trainedCount) {
+      return new Entry(id, numbers, trainedCount, isOneRound, cache);
+    }
+
+    public String id() {
+      return id;
+    }
+
+    /** Returns the number of each version's record, indexed by the task's own number. */
+    public List<Integer> numbers() {
+      return numbers;
+    }
+
+    /** Returns the versions that rounds produced, or 0 for the first task. */
+    public int trainedCount() {
+      return trainedCount;
+    }
+
+    public boolean isOneRound() {
+      return isOneRound;
+    }
+
     public int getLatestNumber() {
       return numbers.getLast();
     }
@@ -51,7 +88,7 @@ public final class TaskIndex {
       List<Integer> numbers = ContiguousSet.closedOpen(0, records.size()).asList();
       return new TaskIndex(
           records,
-          Map.of(Task.FIRST_ID, new Entry(Task.FIRST_ID, Signed.getDefaultInstance(), numbers, 0)));
+          Map.of(Task.FIRST_ID, new Entry(Task.FIRST_ID, numbers, /* isOneRound= */ false)));
     }
     return new TaskIndex(records, ChainSummary.of(records).entriesById);
   }
@@ -77,6 +114,25 @@ public final class TaskIndex {
                 new RefusedException(
                     Reason.NOT_FOUND,
                     "task " + Documents.quote(Task.formatName(id)) + " does not exist"));
+  }
+
+  /** Reads the task's first record. The first task has an empty definition. */
+  public Signed readDefinition(String id) {
+    return id.equals(Task.FIRST_ID)
+        ? Signed.getDefaultInstance()
+        : Versions.parse(records.get(getTask(id).numbers().getFirst())).getTask().getDefinition();
+  }
+
+  /** Parses the definition only at the first call for a task. */
+  public TaskTerms getTerms(Entry task, Roster roster) {
+    return task.id.equals(Task.FIRST_ID)
+        ? TaskDefinitions.createTerms(roster.selectTask(Signed.getDefaultInstance()))
+        : task.cache.getTerms(roster, () -> readDefinition(task.id));
+  }
+
+  /** Returns whether the task can have no round. Validates it once for each roster. */
+  public boolean hasConflict(Entry task, Roster roster) {
+    return task.cache.hasConflict(roster, () -> readDefinition(task.id));
   }
 
   public Version getLatestVersion(String id) {

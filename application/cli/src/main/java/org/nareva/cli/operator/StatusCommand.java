@@ -21,6 +21,7 @@ import org.nareva.client.status.FederationStatus.Replica;
 import org.nareva.client.status.FederationStatus.Round;
 import org.nareva.client.status.Problem;
 import org.nareva.client.status.SiteStatus;
+import org.nareva.client.status.TaskSummary;
 import org.nareva.client.status.Timeline;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -35,6 +36,9 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init")
 public // picocli sets the fields.
 final class StatusCommand implements Callable<Integer> {
+  /** Only `task list` shows older tasks that have ended. */
+  private static final int RECENT_TASK_COUNT = 20;
+
   private static final int NATIONAL_ROUND_COUNT = 5;
 
   @Spec CommandSpec spec;
@@ -85,9 +89,7 @@ final class StatusCommand implements Callable<Integer> {
     status.expiringCertificates().forEach(each -> out.println("Warning: " + each.warning() + "."));
     for (List<List<String>> table :
         List.of(
-            status.tasks().size() > 1
-                ? TaskCommand.createTable(status.tasks())
-                : List.<List<String>>of(),
+            createTaskTable(status.tasks()),
             createGroupTable(status),
             createNodeTable(status),
             createFailureTable(status),
@@ -120,6 +122,21 @@ final class StatusCommand implements Callable<Integer> {
         return;
       }
     }
+  }
+
+  private static List<List<String>> createTaskTable(List<TaskSummary> tasks) {
+    if (tasks.size() <= 1) {
+      return List.of();
+    }
+    List<TaskSummary> shown = new ArrayList<>();
+    for (int index = 0; index < tasks.size(); index++) {
+      if (index == 0
+          || index >= tasks.size() - RECENT_TASK_COUNT
+          || !Set.of("finished", "closed").contains(tasks.get(index).state())) {
+        shown.add(tasks.get(index));
+      }
+    }
+    return TaskCommand.createTable(shown);
   }
 
   private static List<List<String>> createGroupTable(FederationStatus status) {

@@ -37,6 +37,7 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainUpdate;
 import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.Spec;
 import org.nareva.protocol.v1.TaskPosition;
@@ -135,14 +136,15 @@ public final class HistoryGenerator {
 
   private String addTask(TaskIndex.Entry template) {
     String id = "generated-" + Chains.countVersions(state);
-    Roster roster = operator.getRoster().selectTask(template.definition());
+    Signed definition = Tasks.getIndex(state).readDefinition(template.id());
+    Roster roster = operator.getRoster().selectTask(definition);
     Task task =
         Task.sign(
             operator,
             id,
             roster.getTaskKind(),
             roster.getSettings(),
-            Task.parse(template.definition()).getParameters(),
+            Task.parse(definition).getParameters(),
             OpeningPolicy.getPreviousRound(state) + 1);
     publishVersion(
         Rounds.parseVersion(Chains.getVersion(state, template.numbers().getFirst())).toBuilder()

@@ -39,6 +39,9 @@ public final class StatusHandlers {
           LeaderStep.DISK,
           LeaderStep.WORK);
 
+  /** Only an operator who asks for the details gets more tasks, at about 100 bytes each. */
+  private static final int MAX_TASK_COUNT = 200;
+
   private final LocalReplica replica;
   private final TierRole role;
   private final ChildMonitor children;
@@ -94,7 +97,10 @@ public final class StatusHandlers {
             .clearTasks()
             .addAllTasks(
                 Tasks.createStatuses(
-                    replica.getState(), replica.getRoster(), /* includesDetails= */ true));
+                    replica.getState(),
+                    replica.getRoster(),
+                    /* includesDetails= */ true,
+                    caller.role() == Role.OPERATOR ? Integer.MAX_VALUE : MAX_TASK_COUNT));
       }
       adopted
           .getMonitors()
@@ -124,7 +130,8 @@ public final class StatusHandlers {
       }
 
       status.addAllTasks(
-          Tasks.createStatuses(state, replica.getRoster(), /* includesDetails= */ false));
+          Tasks.createStatuses(
+              state, replica.getRoster(), /* includesDetails= */ false, MAX_TASK_COUNT));
       status.setUnservedPaidRounds(state.getUnservedPaidRounds());
       status.putAllStandbyIds(Assignments.getStandbyIds(round));
       status.setReady(

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.EnumSet;
 import org.jspecify.annotations.Nullable;
 import org.nareva.config.Roster;
-import org.nareva.config.Settings;
 import org.nareva.config.Task;
 import org.nareva.documents.Artifact;
 import org.nareva.documents.SiteHeader;
@@ -18,6 +17,7 @@ import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.ManifestRegion;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Spec;
+import org.nareva.protocol.v1.TaskTerms;
 import org.nareva.protocol.v1.Version;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
@@ -70,16 +70,15 @@ final class VersionJson {
     try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), output)) {
       json.writeStartArray();
       for (TaskIndex.Entry task : index.listTasks()) {
-        Roster selected = roster.selectTask(task.definition());
-        Settings settings = selected.getSettings();
+        TaskTerms terms = index.getTerms(task, roster);
         json.writeStartObject()
             .writeStringProperty("task", Task.formatName(task.id()))
-            .writeStringProperty("kind", selected.getTaskKind().toString())
-            .writeNumberProperty("dimension", settings.dimension())
-            .writeNumberProperty("share", settings.budget().share())
+            .writeStringProperty("kind", terms.getKind())
+            .writeNumberProperty("dimension", terms.getDimension())
+            .writeNumberProperty("share", terms.getShare())
             .writeNumberProperty("latest_version", task.numbers().size() - 1);
-        if (settings.records() != null) {
-          json.writeStringProperty("label", settings.records().label());
+        if (terms.hasLabel()) {
+          json.writeStringProperty("label", terms.getLabel());
         }
         index
             .findApproval(task.id())

@@ -105,7 +105,7 @@ public final class RecordValidator {
     long previousRound = findHighestRound(earlier);
     TaskIndex.Entry task = TaskIndex.of(earlier).getTask(version.getTask().getId());
     require(
-        spec.getTask().equals(task.definition())
+        spec.getTask().equals(TaskIndex.of(earlier).readDefinition(task.id()))
             && (!spec.hasTask() || spec.getTaskRound() == task.trainedCount() + 1),
         "its manifest is of another task or task_round");
     BlobRef baseModel =
@@ -144,8 +144,7 @@ public final class RecordValidator {
         OperatorApprovals.verify(version, roster);
         validateStartingModel(
             version,
-            roster.selectTask(
-                TaskIndex.of(earlier).getTask(version.getTask().getId()).definition()));
+            roster.selectTask(TaskIndex.of(earlier).readDefinition(version.getTask().getId())));
       }
       case REPUBLISHED -> {
         OperatorApprovals.verify(version, roster);

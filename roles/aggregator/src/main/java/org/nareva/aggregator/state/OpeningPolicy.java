@@ -15,6 +15,7 @@ import org.nareva.config.Task;
 import org.nareva.documents.TaskIndex;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.TaskState;
+import org.nareva.protocol.v1.TaskTerms;
 
 /** Decides whether and when the national tier opens its next round. */
 public final class OpeningPolicy {
@@ -34,6 +35,7 @@ public final class OpeningPolicy {
       return Optional.empty();
     }
     if (index.listTasks().stream()
+        .filter(task -> Tasks.isOpen(state, roster, task))
         .anyMatch(task -> Tasks.getState(state, roster, task) == TaskState.TASK_RUNNING)) {
       return Optional.empty();
     }
@@ -90,27 +92,24 @@ public final class OpeningPolicy {
     if (getPreviousRound(state) > 0) {
       openings.recordOpening(previousId, openedAtNanos);
     }
-    List<TaskIndex.Entry> tasks = new ArrayList<>(Tasks.getIndex(state).listTasks());
+    TaskIndex index = Tasks.getIndex(state);
+    List<TaskIndex.Entry> tasks = new ArrayList<>(index.listTasks());
     Collections.rotate(tasks, -1 - Iterables.indexOf(tasks, task -> task.id().equals(previousId)));
+    tasks.removeIf(task -> !Tasks.isOpen(state, roster, task));
     tasks.sort(
         Comparator.comparing(
             task ->
-                !roster.selectTask(task.definition()).getTaskKind().isOneRound()
-                    || !getConsecutiveRefusals(state, roster, task.id()).isEmpty()));
+                !task.isOneRound() || !getConsecutiveRefusals(state, roster, task.id()).isEmpty()));
     // A round without a spec cost nothing.
     int periodCount = state.getRound().getSpec().isEmpty() ? 1 : PaidRounds.getPeriodCount(state);
     for (TaskIndex.Entry task : tasks) {
+      TaskTerms terms = index.getTerms(task, roster);
       Duration interval =
           Comparators.max(
-              roster
-                  .selectTask(task.definition())
-                  .getSettings()
-                  .schedule()
-                  .period()
-                  .multipliedBy(periodCount),
+              Duration.ofNanos(terms.getPeriodNanos()).multipliedBy(periodCount),
               computeBackoff(getConsecutiveRefusals(state, roster, task.id()).size()));
       if (Tasks.getState(state, roster, task) == TaskState.TASK_RUNNING
-          && !Tasks.isStoppedByPause(state, task.definition())
+          && !Tasks.isStoppedByPause(state, terms::getIgnoresPause)
           && (getPreviousRound(state) == 0
               || openings
                   .findOpening(task)

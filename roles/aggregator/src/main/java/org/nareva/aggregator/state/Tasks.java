@@ -1,10 +1,16 @@
 package org.nareva.aggregator.state;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Open;
 import org.nareva.aggregator.v1.Round;
@@ -20,6 +26,7 @@ import org.nareva.protocol.v1.TaskChange;
 import org.nareva.protocol.v1.TaskControls;
 import org.nareva.protocol.v1.TaskState;
 import org.nareva.protocol.v1.TaskStatus;
+import org.nareva.protocol.v1.TaskTerms;
 
 /** The tasks of the national state, and the transitions that pause, resume and close them. */
 public final class Tasks {
@@ -44,31 +51,50 @@ public final class Tasks {
   /** Returns the tasks that may have further rounds. */
   public static List<TaskIndex.Entry> listOpenTasks(GroupState state, Roster roster) {
     return getIndex(state).listTasks().stream()
-        .filter(task -> !state.getTaskControls().getClosedIdsList().contains(task.id()))
-        .filter(task -> !hasReachedLimit(state, roster, task))
+        .filter(task -> isOpen(state, roster, task))
         .toList();
+  }
+
+  static boolean isOpen(GroupState state, Roster roster, TaskIndex.Entry task) {
+    return !isClosed(state, task) && !hasReachedLimit(state, roster, task);
+  }
+
+  private static boolean isClosed(GroupState state, TaskIndex.Entry task) {
+    // applyChange sorts the ids.
+    return Collections.binarySearch(state.getTaskControls().getClosedIdsList(), task.id()) >= 0;
   }
 
   /** Returns the highest cost of a release in any task but the first, up to {@code lastRound}. */
   public static long getHighestAllowance(GroupState state, Roster roster, long lastRound) {
-    return getIndex(state).listTasks().stream()
-        .map(task -> roster.selectTask(task.definition()))
-        .filter(
-            each ->
-                each.findTask()
-                    .filter(task -> task.definition().getFirstRound() <= lastRound)
-                    .isPresent())
-        .mapToLong(each -> each.getSettings().budget().getAllowance())
+    TaskIndex index = getIndex(state);
+    return index.listTasks().stream()
+        .filter(task -> !task.id().equals(Task.FIRST_ID))
+        .map(task -> index.getTerms(task, roster))
+        .filter(terms -> terms.getFirstRound() <= lastRound)
+        .mapToLong(TaskTerms::getAllowance)
         .max()
         .orElse(0);
   }
 
-  /** Describes the tasks whose version 0 is served. */
+  /**
+   * Describes at most {@code maxCount} of the tasks whose version 0 is served, oldest first. It
+   * prefers the first task and the last round's, then open ones, then newer ones.
+   */
   public static List<TaskStatus> createStatuses(
-      GroupState state, Roster roster, boolean includesDetails) {
+      GroupState state, Roster roster, boolean includesDetails, int maxCount) {
     TaskIndex served = getServedIndex(state);
+    List<TaskIndex.Entry> tasks = served.listTasks();
+    Set<TaskIndex.Entry> selected =
+        Streams.concat(
+                Stream.of(Task.FIRST_ID, state.getRound().getTask().getId())
+                    .flatMap(id -> served.findTask(id).stream()),
+                tasks.reversed().stream().filter(task -> isOpen(state, roster, task)),
+                tasks.reversed().stream())
+            .distinct()
+            .limit(maxCount)
+            .collect(Collectors.toSet());
     List<TaskStatus> statuses = new ArrayList<>();
-    for (TaskIndex.Entry task : served.listTasks()) {
+    for (TaskIndex.Entry task : Iterables.filter(tasks, selected::contains)) {
       TaskStatus.Builder status =
           TaskStatus.newBuilder()
               .setId(task.id())
@@ -77,7 +103,7 @@ public final class Tasks {
               .setRoundCount(countRounds(state, task));
       if (includesDetails) {
         status
-            .setDefinition(task.definition())
+            .setTerms(served.getTerms(task, roster))
             .setApprovedVersion(
                 served.findApproval(task.id()).map(Versions::getApprovedTaskVersion).orElse(0L));
       }
@@ -87,13 +113,13 @@ public final class Tasks {
   }
 
   static TaskState getState(GroupState state, Roster roster, TaskIndex.Entry task) {
-    if (state.getTaskControls().getClosedIdsList().contains(task.id())) {
+    if (isClosed(state, task)) {
       return TaskState.TASK_CLOSED;
     }
     if (OpeningPolicy.findFinishCause(state, roster, task).isPresent()) {
       return TaskState.TASK_FINISHED;
     }
-    if (roster.selectTask(task.definition()).findTaskConflict().isPresent()) {
+    if (getIndex(state).hasConflict(task, roster)) {
       return TaskState.TASK_UNAUTHORIZED;
     }
     if (!task.id().equals(Task.FIRST_ID)
@@ -107,16 +133,24 @@ public final class Tasks {
 
   /** Returns whether the federation's pause stops a task. An automatic pause stops every task. */
   static boolean isStoppedByPause(GroupState state, Signed definition) {
+    return isStoppedByPause(
+        state,
+        () ->
+            !definition.getBody().isEmpty()
+                && Task.parse(definition).definition().getIgnoresPause());
+  }
+
+  static boolean isStoppedByPause(GroupState state, BooleanSupplier ignoresPause) {
     return switch (state.getPauseCause()) {
       case "" -> false;
       case OperatorTransitions.PAUSE_CAUSE, OperatorTransitions.START_PAUSE_CAUSE ->
-          definition.getBody().isEmpty() || !Task.parse(definition).definition().getIgnoresPause();
+          !ignoresPause.getAsBoolean();
       default -> true;
     };
   }
 
   static boolean hasReachedLimit(GroupState state, Roster roster, TaskIndex.Entry task) {
-    long maxRounds = roster.selectTask(task.definition()).getSettings().schedule().maxRounds();
+    long maxRounds = task.isOneRound() ? 1 : getIndex(state).getTerms(task, roster).getMaxRounds();
     return maxRounds > 0 && countRounds(state, task) >= maxRounds;
   }
 
@@ -161,7 +195,7 @@ public final class Tasks {
     RoundTask.Builder result =
         RoundTask.newBuilder().setId(id).setBaseNumber(task.getLatestNumber());
     if (!id.equals(Task.FIRST_ID)) {
-      result.setDefinition(task.definition());
+      result.setDefinition(index.readDefinition(id));
     }
     if (countOtherRounds(state) > 0 || result.hasDefinition()) {
       result.setTaskRound(countRounds(state, task) + 1);

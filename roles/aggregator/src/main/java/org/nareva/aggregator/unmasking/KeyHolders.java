@@ -330,7 +330,7 @@ public final class KeyHolders implements AutoCloseable {
                       try {
                         result = Optional.of(call.apply(index));
                       } catch (RefusedException | IllegalArgumentException _) {
-                            // A holder that is down, refuses or has an invalid address is left out.
+                        // A holder that is down, refuses or has an invalid address is left out.
                       } finally {
                         queue.add(new Reply<>(index, result));
                       }

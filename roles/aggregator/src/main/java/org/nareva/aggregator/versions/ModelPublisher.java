@@ -247,8 +247,7 @@ public final class ModelPublisher {
     }
     return request.getTaskId().equals(Task.FIRST_ID)
         ? new VersionWriter(replica)
-        : new VersionWriter(
-            replica, Tasks.getIndex(state).getTask(request.getTaskId()).definition());
+        : new VersionWriter(replica, Tasks.getIndex(state).readDefinition(request.getTaskId()));
   }
 
   private static TaskPosition createInitialPosition(PublishRequest request) {

@@ -3,11 +3,14 @@ package org.nareva.aggregator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +28,8 @@ import org.nareva.protocol.v1.TaskChange;
 import org.nareva.protocol.v1.TaskState;
 import org.nareva.protocol.v1.TaskStatus;
 import org.nareva.protocol.v1.Version;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The first task has a period of 20 minutes, and max_rounds 3. */
 class TaskStateTest {
@@ -107,7 +112,7 @@ class TaskStateTest {
     assertThat(index.getLatestVersion("study").getLostVersionsList()).containsExactly(4L);
     assertThat(index.getLatestVersion(Task.FIRST_ID).getRepublishedVersion()).isEqualTo(6);
     assertThat(index.getLatestVersion(Task.FIRST_ID).getLostVersionsList()).containsExactly(5L);
-    assertThat(Tasks.createStatuses(national.state, federation.roster, false))
+    assertThat(Tasks.createStatuses(national.state, federation.roster, false, Integer.MAX_VALUE))
         .extracting(TaskStatus::getState)
         .containsExactly(TaskState.TASK_RUNNING, TaskState.TASK_RUNNING, TaskState.TASK_LOST);
   }
@@ -160,6 +165,44 @@ class TaskStateTest {
         0,
         openings,
         new PolicyClock(Duration.ofDays(1).toNanos()));
+  }
+
+  /** Parsing a definition allocates more than its size, so allocation counts the work. */
+  @Test
+  void finishedQueriesCostNeitherAParseNorMuchOfAStatus() {
+    int taskCount = 400;
+    Task template = federation.signQuery("template", /* ignoresPause= */ false);
+    ObjectNode parameters = (ObjectNode) template.getParameters();
+    ArrayNode codes =
+        parameters.putArray("where").addObject().put("column", "diagnosis").putArray("values");
+    IntStream.range(0, 3000).forEach(code -> codes.add("C" + code));
+    for (int index = 0; index < taskCount; index++) {
+      addTask(federation.signQuery("query-" + index, parameters, /* ignoresPause= */ false));
+      saveRound("query-" + index);
+    }
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startSize = 0;
+    List<TaskStatus> statuses = List.of();
+    for (int pass = 0; pass < 2; pass++) {
+      startSize = threads.getCurrentThreadAllocatedBytes();
+      assertThat(
+              OpeningPolicy.findDueTask(
+                  national.state, federation.roster, 0, openings, new PolicyClock(0)))
+          .contains(Task.FIRST_ID);
+      assertThat(Tasks.listOpenTasks(national.state, federation.roster)).hasSize(1);
+      assertThat(Tasks.getHighestAllowance(national.state, federation.roster, Long.MAX_VALUE))
+          .isPositive();
+      statuses = Tasks.createStatuses(national.state, federation.roster, true, Integer.MAX_VALUE);
+    }
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startSize)
+        .isLessThan(taskCount * 20_000L);
+    assertThat(statuses)
+        .hasSize(taskCount + 1)
+        .allMatch(status -> status.getSerializedSize() < 100);
+    assertThat(Tasks.createStatuses(national.state, federation.roster, true, 3))
+        .extracting(TaskStatus::getId)
+        .containsExactly(Task.FIRST_ID, "query-398", "query-399");
   }
 
   private void addTask(String id, Duration period) {

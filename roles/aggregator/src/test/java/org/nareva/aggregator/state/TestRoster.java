@@ -25,6 +25,7 @@ import org.nareva.masking.Keystream;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A roster, by default of two regions of 10 sites. */
@@ -63,12 +64,16 @@ final class TestRoster {
         """
         {"max_records": 9, "statistics": {"type": "mean", "column": "age", "min": 0, "max": 99}}
         """;
+    return signQuery(id, JsonMapper.shared().readTree(parameters), ignoresPause);
+  }
+
+  Task signQuery(String id, JsonNode parameters, boolean ignoresPause) {
     return Task.sign(
         directory.loadOperator(),
         id,
         TaskKind.STATISTICS,
         roster.getSettings().forOneRound(0.1),
-        JsonMapper.shared().readTree(parameters),
+        parameters,
         1,
         ignoresPause);
   }

@@ -1,14 +1,15 @@
 package org.nareva.client.status;
 
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nareva.config.Roster;
-import org.nareva.config.Settings;
 import org.nareva.config.Task;
-import org.nareva.documents.RoundSpec;
+import org.nareva.documents.TaskDefinitions;
 import org.nareva.privacy.Accountant;
-import org.nareva.privacy.Budget;
+import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.TaskStatus;
+import org.nareva.protocol.v1.TaskTerms;
 
 /**
  * One task, as {@code status --json} and the dashboard show it.
@@ -35,9 +36,10 @@ public record TaskSummary(
 
   /** {@code status} must have its details. */
   public static TaskSummary create(TaskStatus status, Roster roster) {
-    Roster task = roster.selectTask(status.getDefinition());
-    Settings settings = task.getSettings();
-    Budget budget = settings.budget();
+    TaskTerms terms =
+        status.getId().equals(Task.FIRST_ID)
+            ? TaskDefinitions.createTerms(roster.selectTask(Signed.getDefaultInstance()))
+            : status.getTerms();
     boolean mayContinue =
         switch (status.getState()) {
           case TASK_CLOSED, TASK_UNAUTHORIZED, TASK_LOST -> false;
@@ -45,22 +47,22 @@ public record TaskSummary(
         };
     long paidCount =
         mayContinue
-            ? settings.countRounds()
-            : Math.min(status.getRoundCount(), settings.countRounds());
+            ? terms.getPlannedRoundCount()
+            : Math.min(status.getRoundCount(), terms.getPlannedRoundCount());
     double cap = roster.getSettings().budget().getCap();
     return new TaskSummary(
         Task.formatName(status.getId()),
-        task.getTaskKind().toString(),
+        terms.getKind(),
         status.getState().name().replace("TASK_", "").toLowerCase(Locale.ROOT),
-        settings.records() == null ? null : settings.records().label(),
-        settings.dimension(),
-        RoundSpec.selectMechanism(settings),
-        settings.schedule().period().toMillis() / 1e3,
-        budget.getTaskCap() / cap,
-        paidCount * budget.getAllowance() / cap,
-        Accountant.computeNoiseMultiplier(Accountant.convertUnitsToRho(budget.getAllowance()), 1),
+        terms.hasLabel() ? terms.getLabel() : null,
+        terms.getDimension(),
+        terms.getMechanism(),
+        TimeUnit.NANOSECONDS.toMillis(terms.getPeriodNanos()) / 1e3,
+        terms.getTaskCap() / cap,
+        paidCount * terms.getAllowance() / cap,
+        Accountant.computeNoiseMultiplier(Accountant.convertUnitsToRho(terms.getAllowance()), 1),
         status.getRoundCount(),
-        settings.schedule().maxRounds(),
+        terms.getMaxRounds(),
         status.getLatestVersion(),
         status.getApprovedVersion() == 0 ? null : status.getApprovedVersion());
   }
