@@ -106,6 +106,8 @@ public record RosterExchange(NodeConfig config, Duration timeout) {
                   var _ = exchangeWithServer(server);
                 } catch (RefusedException e) {
                   LOGGER.debug("cannot exchange rosters with {}", server.id(), e);
+                } catch (RuntimeException e) {
+                  LOGGER.warn("cannot adopt the roster of {}: {}", server.id(), e.toString());
                 }
               }));
     }

@@ -77,9 +77,14 @@ final class VersionRoutes implements AutoCloseable {
           Hashes.toHex(Hashes.compute(certificate)), Reply.BINARY, false, () -> certificate);
     }
     if (path.equals("/v1/tasks")) {
-      TaskIndex index =
-          new TaskVersions(versions).readIndex(versions.getVersion(OptionalLong.empty()));
-      return Reply.ofBytes(Reply.JSON, VersionJson.describeTasks(index, config.getRoster()));
+      SignedVersion head = versions.getVersion(OptionalLong.empty());
+      TaskIndex index = new TaskVersions(versions).readIndex(head);
+      Roster roster = config.getRoster();
+      return responses.getReply(
+          "tasks-" + Hashes.toHex(Hashes.compute(head.getRecord().concat(roster.getHash()))),
+          Reply.JSON,
+          false,
+          () -> VersionJson.describeTasks(index, roster));
     }
     Matcher resultPath = RESULT_PATH.matcher(path);
     if (resultPath.matches()) {
