@@ -5,15 +5,13 @@ measures again. It then empties a replica of each tier and a key holder, takes b
 from empty disks. PRODUCT must be a checkout whose tests are compiled. It needs about 8 GB of disk.
 """
 
-import re
 import statistics
 import subprocess
 import time
-from pathlib import Path
 
 from limits_federation import Federation
 
-from harness.scenario import log_message, require_condition, require_within, run_scenario, send_request
+from harness.scenario import log_message, require_condition, require_within, run_scenario
 
 ROUND_COUNT = 60
 TIMEOUT_S = 3600
@@ -22,48 +20,9 @@ MAX_RESTART_RATIO = 3
 HOLDER_ID = "keyholder-0"
 
 
-class MonitoredFederation(Federation):
-    def get_metrics_port(self, node_id):
-        return 20_000 + self.list_servers().index(node_id)
-
-    def start_process(self, *node_ids, **options):
-        metrics = () if "site" in node_ids[0] else ("--metrics", self.get_metrics_port(node_ids[0]))
-        super().start_process(*node_ids, options=metrics, **options)
-
-
 def add_arguments(parser):
     parser.add_argument("--version-count", type=int, default=131_400)
     parser.add_argument("--region-count", type=int, default=1)
-
-
-def get_java_command(federation, name):
-    java_home = subprocess.check_output([federation.product / "bin/find-jdk"], text=True).strip()
-    return Path(java_home) / "bin" / name
-
-
-def append_versions(federation, version_count):
-    federation.stop_processes(*federation.processes)
-    target = federation.product / "application/cli/target"
-    subprocess.run(
-        [
-            *(get_java_command(federation, "java"), "-Xmx2g", "--add-modules=jdk.incubator.vector"),
-            *("-cp", f"{target}/test-classes:{target}/classes:{target}/lib/*"),
-            *("org.nareva.aggregator.state.HistoryGenerator", federation.directory, str(version_count), "0"),
-        ],
-        check=True,
-    )
-    log_message(f"generated {version_count} versions")
-    federation.start_all_nodes()
-    for node_id in federation.list_servers():
-        wait_until_ready(federation, node_id)
-
-
-def wait_until_ready(federation, node_id):
-    def is_ready():
-        require_condition(not federation.list_exited(federation.processes), "a node has exited")
-        return send_request(federation.get_metrics_port(node_id), "/readyz")[0] == 200
-
-    require_within(is_ready, TIMEOUT_S, f"{node_id} is ready", 0.05)
 
 
 def measure_round(federation):
@@ -88,20 +47,14 @@ def measure_restart(federation, node_id, is_emptied=False):
         federation.delete_data(node_id)
     start = time.monotonic()
     federation.start_processes(node_id)
-    wait_until_ready(federation, node_id)
+    federation.wait_until_ready(node_id, TIMEOUT_S)
     return time.monotonic() - start
-
-
-def measure_heap(federation, node_id):
-    """Returns the live heap in MB."""
-    command = [get_java_command(federation, "jcmd"), str(federation.processes[node_id].pid), "GC.class_histogram"]
-    return int(re.search(r"Total\s+\d+\s+(\d+)", subprocess.check_output(command, text=True))[1]) / 1e6
 
 
 def measure_figures(federation, node_ids):
     figures = {"round (s)": measure_round(federation)}
     for node_id in node_ids:
-        figures[f"heap of {node_id} (MB)"] = measure_heap(federation, node_id)
+        figures[f"heap of {node_id} (MB)"] = federation.measure_heap(node_id)
     for node_id in node_ids:
         figures[f"restart of {node_id} (s)"] = statistics.median(measure_restart(federation, node_id) for _ in range(3))
     log_message({name: round(value, 2) for name, value in figures.items()})
@@ -135,16 +88,16 @@ def check_long_history(arguments, work_directory):
     )
     for index in range(arguments.region_count):
         toml += f'[[regions]]\nid = "r{index}"\nreplicas = {1 if index else 3}\nsites = 8\n'
-    federation = MonitoredFederation(arguments.product, work_directory, toml)
+    federation = Federation(arguments.product, work_directory, toml)
     federation.update_policy(*federation.site_groups["sites"], training_duration="10ms")
     node_ids = ["r0-replica-0", "national-0", HOLDER_ID]
     federation.start_all_nodes()
     federation.require_version(1)
     federation.run_checked("pause", federation.directory)
     time.sleep(5)
-    append_versions(federation, 0)
+    federation.append_versions(0, 0, TIMEOUT_S)
     before = measure_figures(federation, node_ids)
-    append_versions(federation, 0 if arguments.control else arguments.version_count)
+    federation.append_versions(0 if arguments.control else arguments.version_count, 0, TIMEOUT_S)
     log_message(f"started with {federation.require_version(0, TIMEOUT_S)['version']} versions")
     after = measure_figures(federation, node_ids)
     for node_id in node_ids[:2]:

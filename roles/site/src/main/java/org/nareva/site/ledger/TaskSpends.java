@@ -1,6 +1,8 @@
 package org.nareva.site.ledger;
 
 import com.google.common.math.LongMath;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,9 +14,13 @@ import org.nareva.protocol.v1.Header;
 /**
  * How a ledger's total divides among tasks, in units of 1e-12 rho. A ledger that has lost entries
  * knows only the sum of their costs, which then counts toward every task that may have caused it.
+ *
+ * @param buckets the spends by task, divided by the hash of its id, so that an entry copies few
  */
-public record TaskSpends(Map<String, Known> knownByTask, List<Gap> gaps) {
-  static final TaskSpends EMPTY = new TaskSpends(Map.of(), List.of());
+public record TaskSpends(List<Map<String, Known>> buckets, List<Gap> gaps) {
+  private static final int BUCKET_COUNT = 128;
+  static final TaskSpends EMPTY =
+      new TaskSpends(Collections.nCopies(BUCKET_COUNT, Map.of()), List.of());
 
   /** The spend in a task's last header, which covers the first {@code gapCount} gaps. */
   public record Known(long spent, int gapCount) {}
@@ -31,19 +37,29 @@ public record TaskSpends(Map<String, Known> knownByTask, List<Gap> gaps) {
         amount > 0
             ? Stream.concat(gaps.stream(), Stream.of(new Gap(amount, header.getRound()))).toList()
             : gaps;
-    Map<String, Known> known = new HashMap<>(knownByTask);
+    int index = getBucketIndex(header.getTaskId());
+    Map<String, Known> known = new HashMap<>(buckets.get(index));
     if (!isAssumed && header.getTotalSpent() > previousTotal) {
       known.merge(
           header.getTaskId(),
           new Known(SiteHeader.getTaskSpent(header), nextGaps.size()),
           (earlier, later) -> later.spent > earlier.spent ? later : earlier);
     }
-    return new TaskSpends(Map.copyOf(known), nextGaps);
+    List<Map<String, Known>> nextBuckets = new ArrayList<>(buckets);
+    nextBuckets.set(index, Map.copyOf(known));
+    return new TaskSpends(Collections.unmodifiableList(nextBuckets), nextGaps);
+  }
+
+  private static int getBucketIndex(String taskId) {
+    return Math.floorMod(taskId.hashCode(), BUCKET_COUNT);
   }
 
   /** Returns an upper bound on the spend on the task that {@code roster} selects. */
   public long computeSpend(Roster roster) {
-    Known known = knownByTask.getOrDefault(roster.getTaskId(), new Known(0, 0));
+    Known known =
+        buckets
+            .get(getBucketIndex(roster.getTaskId()))
+            .getOrDefault(roster.getTaskId(), new Known(0, 0));
     long spent = known.spent;
     for (Gap gap : gaps.subList(known.gapCount, gaps.size())) {
       // A new roster can change the first task's allowance, but no other's.

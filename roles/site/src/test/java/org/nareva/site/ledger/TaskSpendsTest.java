@@ -2,6 +2,8 @@ package org.nareva.site.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -61,6 +63,24 @@ class TaskSpendsTest {
     LedgerState accepted =
         state.withEntry(LedgerEntry.createAssumed("site", state.totalSpent(), doubt));
     assertThat(computeSpend(accepted, "a", 1)).isEqualTo(4 * COST);
+  }
+
+  /** A site replays every entry at its start. A copy of 5,000 tasks allocates over 100 kB. */
+  @Test
+  void entryDoesNotCopyEveryTasksSpend() {
+    int taskCount = 5000;
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startSize = threads.getCurrentThreadAllocatedBytes();
+    LedgerState state = LedgerState.EMPTY;
+    for (int round = 1; round <= taskCount; round++) {
+      state = state.withEntry(createEntry(round, "query-" + round, round, 1));
+    }
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startSize)
+        .isLessThan(taskCount * 20_000L);
+    assertThat(computeSpend(state, "query-1", 1)).isEqualTo(COST);
+    assertThat(computeSpend(state, "query-5000", 1)).isEqualTo(COST);
+    assertThat(computeSpend(state, "query-5001", 1)).isZero();
   }
 
   private static long computeSpend(LedgerState state, String id, long firstRound) {
