@@ -66,11 +66,12 @@ def run_test(arguments, work_directory):
     log_message(federation.describe_status()[:2500])
     for _, message in federation.find_events("national-*", "(continues without it|was behind|refused)")[-8:]:
         log_message(message)
+    has_lost_entries = bool(federation.find_events("national-*", "continues without it"))
     return (
-        bool(later) and first["version"] >= last_number and not lost_numbers,
+        bool(later) and first["version"] >= last_number and not lost_numbers and not has_lost_entries,
         (
             f"latest was {last_number}, and then {first and first['version']}; changed or lost versions: {lost_numbers}; "
-            f"training continues: {bool(later)}"
+            f"log entries lost: {has_lost_entries}; training continues: {bool(later)}"
         ),
     )
 

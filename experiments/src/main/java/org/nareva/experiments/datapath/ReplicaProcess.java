@@ -124,6 +124,7 @@ final class ReplicaProcess extends AggregatorGrpc.AggregatorImplBase {
         groupId,
         selfId,
         () -> ids,
+        () -> {},
         getAddress.apply(selfId),
         getAddress,
         Files.createDirectories(config.getDataDirectory().resolve(groupId)),

@@ -9,6 +9,7 @@ import static org.nareva.replication.TestCluster.waitUntil;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -202,10 +203,19 @@ class MembershipTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the old disks agree on the old voters, and ask no new replica",
-      withExceptions = MultipleFailuresError.class)
   void allOldDisksFromBeforeTheGrowthLoseNoEntry() throws Exception {
+    verifyRollbackAcrossGrowth(/* canFetchRoster= */ true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the old disks agree on the old voters, and no roster names a new replica",
+      withExceptions = MultipleFailuresError.class)
+  void allOldDisksThatCannotFetchTheRosterLoseNoEntry() throws Exception {
+    verifyRollbackAcrossGrowth(/* canFetchRoster= */ false);
+  }
+
+  private void verifyRollbackAcrossGrowth(boolean canFetchRoster) throws Exception {
     try (var cluster = TestCluster.start(directory, 3)) {
       List<Node> old = List.copyOf(cluster.nodes);
       for (Node node : old) {
@@ -216,6 +226,7 @@ class MembershipTest {
       cluster.nodes.forEach(Node::stop);
       for (Node node : old) {
         node.rollBackDisk();
+        node.publishedIds = canFetchRoster ? Optional.of(node.listedIds) : Optional.empty();
         node.listedIds = old.stream().map(each -> each.id).toList();
       }
       for (Node node : cluster.nodes) {

@@ -57,6 +57,9 @@ public final class TestCluster implements AutoCloseable {
     /** The replicas in this node's roster. */
     volatile List<String> listedIds = List.of();
 
+    /** The replicas in the roster of the tier above, if this node can fetch it. */
+    volatile Optional<List<String>> publishedIds = Optional.empty();
+
     volatile ReplicaGroup group;
     volatile TestState state;
 
@@ -96,6 +99,7 @@ public final class TestCluster implements AutoCloseable {
                   groupId,
                   id,
                   () -> listedIds,
+                  this::fetchRoster,
                   listenAddress,
                   peerId -> links.get(peerId).getAddress(),
                   getDirectory(),
@@ -107,6 +111,11 @@ public final class TestCluster implements AutoCloseable {
       state.leadershipListener =
           () -> reportedLeadership = List.of(group.getTerm(), group.isLeader());
       address = Optional.of(listenAddress);
+    }
+
+    /** A replica passes a fetched roster to its peers, as an aggregator does. */
+    private void fetchRoster() {
+      publishedIds.ifPresent(ids -> nodes.forEach(node -> node.listedIds = ids));
     }
 
     void stop() {

@@ -1,12 +1,18 @@
 package org.nareva.aggregator.group;
 
+import java.time.Duration;
+import org.nareva.client.RosterExchange;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
+import org.nareva.config.Role;
+import org.nareva.config.Roster;
 import org.nareva.replication.GroupConfig;
 import org.nareva.transport.Tls;
 
 /** Derives a replica's Raft settings from its configuration and the current roster. */
 final class GroupConfigs {
+  private static final Duration EXCHANGE_TIMEOUT = Duration.ofSeconds(3);
+
   private GroupConfigs() {}
 
   static GroupConfig create(NodeConfig config) {
@@ -15,6 +21,7 @@ final class GroupConfigs {
         self.group(),
         self.id(),
         () -> config.getRoster().getReplicas(self.group()).stream().map(Member::id).toList(),
+        () -> fetchRoster(config),
         config.getRaftListenAddress().toSocketAddress(),
         peerId ->
             config
@@ -29,5 +36,15 @@ final class GroupConfigs {
         Tls.createTrustManager(
             config::getRoster,
             peer -> peer.role() == self.role() && peer.group().equals(self.group())));
+  }
+
+  /** The tier above stores the group's watermark, and has the roster of each change of voters. */
+  private static void fetchRoster(NodeConfig config) throws InterruptedException {
+    Roster roster = config.getRoster();
+    new RosterExchange(config, EXCHANGE_TIMEOUT)
+        .exchangeWithServers(
+            config.getSelf().role() == Role.NATIONAL
+                ? roster.getKeyHolders()
+                : roster.getReplicas(Roster.NATIONAL_GROUP));
   }
 }

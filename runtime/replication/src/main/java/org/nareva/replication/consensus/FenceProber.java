@@ -49,6 +49,7 @@ final class FenceProber {
   private volatile @Nullable String refusal;
   private FenceProbe probe;
   private byte[] probeRequest;
+  private boolean hasRefreshedIds;
   private long lastWarningNanos = System.nanoTime();
 
   FenceProber(GroupConfig config, PeerNetwork network, Supplier<Voters> voters) {
@@ -128,7 +129,8 @@ final class FenceProber {
    * Advances the probe if the fence has no mark, or if there is no leader: the mark may then name
    * an uncommitted entry that has since been lost.
    */
-  void runStep(boolean hasLeader, CheckedSupplier<Report, IOException> ownReport) {
+  void runStep(boolean hasLeader, CheckedSupplier<Report, IOException> ownReport)
+      throws InterruptedException {
     byte[] request = createRequest(config);
     if ((fence.mark() != null && hasLeader) || !Arrays.equals(request, probeRequest)) {
       probeRequest = request;
@@ -138,13 +140,29 @@ final class FenceProber {
     while (askUnansweredPeers()) {
       Optional<Map<String, Report>> reports = probe.finishPass();
       if (reports.isPresent()) {
-        checkReports(reports.get(), ownReport);
+        if (mayHaveOutdatedIds(reports.get())) {
+          config.replicaIdsRefresher().refreshIds();
+          hasRefreshedIds = true;
+          probe = new FenceProbe(config.getOtherIds());
+        } else {
+          checkReports(reports.get(), ownReport);
+        }
         return;
       }
     }
     if (fence.mark() == null && refusal == null) {
       requestStartEntry(ownReport);
     }
+  }
+
+  /**
+   * If all disks are from before a change of the voters, they agree on the former replicas. A peer
+   * with a mark has already refreshed its list, and answers only a request with the same one.
+   */
+  private boolean mayHaveOutdatedIds(Map<String, Report> peerReports) {
+    return !hasRefreshedIds
+        && !peerReports.isEmpty()
+        && peerReports.values().stream().allMatch(report -> report.mark() == null);
   }
 
   /** Ends the probe with a mark or a refusal. */

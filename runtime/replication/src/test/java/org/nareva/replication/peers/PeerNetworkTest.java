@@ -295,6 +295,7 @@ class PeerNetworkTest {
                 "group",
                 id,
                 () -> List.of("client", "server", "third"),
+                () -> {},
                 serverAddress,
                 _ ->
                     InetSocketAddress.createUnresolved(
