@@ -16,4 +16,4 @@
 
 **Later finds** by a model tester. A reseed also ignored an intact region if a majority of empty ones answered first; every survey now waits for all. After an emergency replacement of the national keys, no region's records verified, and the reseed never ended. It now ends if a remaining holder has those records.
 
-**Not fixed.** If only regions have them, the reseed still waits (`SeedingTest.reseedAdoptsRecordsOfReplacedNationalKeys`, expected to fail). Accepting a head under an earlier roster would let a leader with revoked keys have any record signed. Validating the records again is impossible, since their summaries are gone. The likely fix is a reseed order in which the root names the head's hash, and which each replica checks.
+If only regions have them, see [reseed-after-replaced-keys.md](reseed-after-replaced-keys.md).

@@ -62,6 +62,7 @@ final class RosterSigner {
             .addAllRootKeyRotations(previous.getRootKeys().documents())
             .addAllRootKeyRotations(rotation.stream().toList())
             .addAllRevocations(previous.getRevocations())
+            .addAllFormerNationalGroups(FormerNationalGroups.listAfterChange(previous, nextMembers))
             .mergeFrom(additions);
     return sign(rootKey, document, nextSettings, nextMembers);
   }

@@ -14,6 +14,7 @@ import org.nareva.config.RootKey;
 import org.nareva.config.Roster;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Certificate;
+import org.nareva.protocol.v1.Checkpoint;
 import org.nareva.protocol.v1.EpochClaim;
 import org.nareva.protocol.v1.HolderReply;
 import org.nareva.protocol.v1.HolderReport;
@@ -143,6 +144,21 @@ public final class HolderReports {
     return grants.stream()
         .mapToLong(grant -> Math.min(grant.getSeedEpoch(), limit))
         .reduce(0, Math::max);
+  }
+
+  /**
+   * Returns whether a record that only former national keys signed may be endorsed: an honest
+   * holder was seeded after the highest certificate, or that certificate is of this record.
+   *
+   * @param replies of distinct holders, with verified certificates
+   */
+  public static boolean permitsAdoption(List<HolderReply> replies, ByteString recordHash) {
+    List<HolderReport> reports = replies.stream().map(HolderReports::getReport).toList();
+    Checkpoint highest = Certificates.getCheckpoint(selectHighestCertificate(replies));
+    return getEstablishedEpoch(reports) >= 0
+        && (highest.getRecordHash().equals(recordHash)
+            || highest.getEpoch()
+                <= selectHighest(reports, HolderReport::getSeedEpoch, MIN_TRUSTED_COUNT));
   }
 
   /** Returns whether 5 holders have never stored a certificate, as before the first version. */

@@ -3,6 +3,9 @@ package org.nareva.documents;
 import static org.nareva.documents.Documents.require;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
+import org.nareva.config.FormerNationalGroups;
 import org.nareva.config.Identity;
 import org.nareva.config.Role;
 import org.nareva.config.Roster;
@@ -17,7 +20,7 @@ import org.nareva.protocol.v1.Version;
  *
  * <p>A verifier counts only the keys of the newest roster that it knows, however old the record is.
  * A revoked key therefore signs nothing, and the national group signs old records again after its
- * keys change.
+ * keys change. Only a reseed also accepts {@link #hasFormerMajority}.
  */
 public final class VersionSignatures {
   private static final String DOMAIN = "nareva.version.v2";
@@ -65,10 +68,29 @@ public final class VersionSignatures {
     return version;
   }
 
+  /**
+   * Returns whether a majority of a former national group signed {@code signed}, with keys that
+   * {@code roster} has not revoked.
+   *
+   * @param minRosterVersion excludes the groups that this roster version had already replaced
+   */
+  public static boolean hasFormerMajority(
+      SignedVersion signed, Roster roster, long minRosterVersion) {
+    Map<String, Signed> signatures = new HashMap<>();
+    for (ReplicaSignature signature : signed.getSignaturesList()) {
+      signatures.putIfAbsent(signature.getReplicaId(), toSigned(signature, signed.getRecord()));
+    }
+    return Versions.parse(signed.getRecord()).getFederation().equals(roster.getFederation())
+        && FormerNationalGroups.hasMajority(roster, minRosterVersion, DOMAIN, signatures);
+  }
+
+  private static Signed toSigned(ReplicaSignature signature, ByteString record) {
+    return Signed.newBuilder().setBody(record).setSignature(signature.getSignature()).build();
+  }
+
   /** Returns whether a national replica of {@code roster} made {@code signature}. */
   public static boolean isValid(ReplicaSignature signature, ByteString record, Roster roster) {
-    Signed signed =
-        Signed.newBuilder().setBody(record).setSignature(signature.getSignature()).build();
+    Signed signed = toSigned(signature, record);
     return roster
         .findMember(signature.getReplicaId())
         .filter(member -> member.role() == Role.NATIONAL && member.verify(DOMAIN, signed))

@@ -2,7 +2,6 @@ package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.cli.CommandResult.runCommand;
 import static org.nareva.cli.federation.Consortium.runSuccessfully;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
@@ -19,24 +18,25 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.cli.CommandResult;
 import org.nareva.client.GroupClient;
+import org.nareva.client.RosterWatcher;
 import org.nareva.config.FirstStartMarker;
 import org.nareva.config.Member;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.Roster;
 import org.nareva.keyholder.KeyHolderNode;
-import org.nareva.protocol.v1.ChainPage;
 import org.nareva.protocol.v1.CopiesGrpc;
 import org.nareva.protocol.v1.CopyVersionRequest;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.Version;
-import org.opentest4j.MultipleFailuresError;
 
 /** First starts and reseeds, in a federation of 2 regions whose sites do not run. */
 class SeedingTest {
@@ -95,44 +95,80 @@ class SeedingTest {
   }
 
   @Test
-  void recordsOfReplacedNationalKeysDoNotBlockAReseedFromHoldersThatHaveThem() throws Exception {
-    Version served = loseHoldersAfterRekey(3);
+  void recordsOfRevokedNationalKeysDoNotBlockAReseedFromHoldersThatHaveThem() throws Exception {
+    Version served = loseDisksAndReplaceKey(3, List.of("--revoke", NATIONAL_ID));
 
     assertThat(runReseed("--timeout=120").status()).isZero();
-    assertThat(federation.getLatestVersion()).isEqualTo(served);
+    assertThat(fetchLatestVersion()).isEqualTo(served);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a region's records are verified only with the current national keys",
-      withExceptions = MultipleFailuresError.class)
   void reseedAdoptsRecordsOfReplacedNationalKeys() throws Exception {
-    loseHoldersAfterRekey(7);
+    Version served = loseDisksAndReplaceKey(7, List.of());
 
-    int exitStatus = runReseed("--timeout=10").status();
-    awaitRecoveryProgress("the current national keys have not signed");
-    assertSoftly(softly -> softly.assertThat(exitStatus).isZero());
+    assertThat(runReseed("--timeout=120").status()).isZero();
+    assertThat(fetchLatestVersion()).isEqualTo(served);
+
+    federation.stopNode(NATIONAL_ID);
+    federation.startNode(NATIONAL_ID);
+    assertThat(fetchLatestVersion()).isEqualTo(served);
+  }
+
+  @Test
+  void reseedAdoptsNoRecordOfARevokedNationalKey() throws Exception {
+    loseDisksAndReplaceKey(7, List.of("--revoke", NATIONAL_ID));
+
+    assertThat(runReseed("--timeout=5").err()).contains("the key holders store the order");
+    waitUntil(
+        () -> federation.getAggregator(NATIONAL_ID).getStatus().getRecoveryProgress(),
+        progress -> progress.contains("no majority of unrevoked national keys has signed"));
   }
 
   /**
-   * Removes the signatures from the regions' records, as new national keys invalidate them. Returns
-   * the latest version.
+   * Empties the national replica and {@code holderCount} holders, and publishes an emergency roster
+   * with a new national key. Returns the last version that the former key signed.
    */
-  private Version loseHoldersAfterRekey(int holderCount) throws Exception {
+  private Version loseDisksAndReplaceKey(int holderCount, List<String> signOptions)
+      throws Exception {
     startNodes(serverIds);
     Version served = publishModel(1);
     List<String> ids = new ArrayList<>(holderIds.subList(0, holderCount));
     ids.add(NATIONAL_ID);
     stopNodes(ids);
     federation.deleteData(ids);
-    federation.responseFilter =
-        response ->
-            response instanceof ChainPage page
-                ? page.toBuilder().setHead(page.getHead().toBuilder().clearSignatures()).build()
-                : response;
+    Path nodeFile = federation.directory.getNodeFile(NATIONAL_ID);
+    Path roster = directory.resolve("roster-2");
+    runSuccessfully("enrol", "rekey", nodeFile);
+    runSuccessfully(
+        List.of("roster", "sign", "--emergency", "--output=" + roster),
+        "--root-key=" + federation.directory.getRootKeyFile(),
+        "--from=" + federation.directory.getRosterFile(),
+        signOptions,
+        "--replace=" + nodeFile.resolveSibling("keys-2/" + NATIONAL_ID + ".request"));
+    for (String id : ids) {
+      runSuccessfully("enrol", "install", federation.directory.getNodeFile(id), roster);
+    }
     startNodes(ids);
-    awaitRecoveryProgress("are empty");
+    runSuccessfully("roster", "publish", operator, roster, "--timeout=120");
+    for (String id : REGION_IDS) {
+      NodeConfig region = federation.getStartedConfig(id);
+      try (var _ = RosterWatcher.start(region)) {
+        waitUntil(() -> region.getRoster().getVersion() == 2);
+      }
+    }
+    waitUntil(
+        () -> federation.getAggregator(NATIONAL_ID).getStatus().getRecoveryProgress(),
+        progress -> progress.contains("are empty"));
     return served;
+  }
+
+  /** Unlike the federation's own client, this one has the published roster. */
+  private Version fetchLatestVersion() throws Exception {
+    try (var national =
+        new GroupClient(federation.directory.loadOperator(), Roster.NATIONAL_GROUP, List.of())) {
+      return Version.parseFrom(
+          national.getVersion(OptionalLong.empty(), InProcessFederation.TIMEOUT));
+    }
   }
 
   @Test

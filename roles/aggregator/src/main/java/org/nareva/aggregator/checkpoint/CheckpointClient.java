@@ -86,6 +86,12 @@ public final class CheckpointClient {
     return reports;
   }
 
+  /** Returns the replies whose certificates are valid. It changes nothing. */
+  public List<HolderReply> fetchValidReplies() throws InterruptedException {
+    return selectValidReplies(
+        sendClaim(createClaim(0, List.of()), List.of(), List.of(), SURVEY_LINGER));
+  }
+
   /**
    * Claims a new epoch, with whose grants the known empty holders can {@link #joinHolders}.
    *

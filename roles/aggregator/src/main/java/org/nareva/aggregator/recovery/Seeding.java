@@ -59,7 +59,7 @@ final class Seeding {
   private final CheckpointClient holders;
   private final RegionClients regions;
 
-  /** The regions whose last record the current national keys have not signed. For display only. */
+  /** The regions whose last record no unrevoked national majority has signed. For display only. */
   private final Set<String> unverifiedIds = ConcurrentHashMap.newKeySet();
 
   Seeding(LocalReplica replica, CheckpointClient holders, RegionClients regions) {
@@ -215,7 +215,7 @@ final class Seeding {
           awaitedIds,
           Collections.disjoint(awaitedIds, unverifiedIds)
               ? "a version that the key holders do not store yet, so even a first start waits for every region"
-              : "versions that %s has sent, but that the current national keys have not signed, and a waiver reuses their numbers"
+              : "versions that %s has sent, but that no majority of unrevoked national keys has signed, and a waiver reuses their numbers"
                   .formatted(new TreeSet<>(unverifiedIds)));
       for (String id : awaitedIds) {
         if (!calls.containsKey(id) || calls.get(id).isCompletedExceptionally()) {
@@ -245,7 +245,9 @@ final class Seeding {
     }
   }
 
-  /** Returns a page with all further records, which end in a head that the current keys signed. */
+  /**
+   * Returns a page with all further records, which end in a head that a national majority signed.
+   */
   private ChainPage fetchChain(String regionId, Predicate<ChainPage> needsNoRecords)
       throws InterruptedException {
     long firstNumber = ServedVersions.getCount(Tier.NATIONAL, replica.getState());
@@ -255,7 +257,12 @@ final class Seeding {
     if (count <= 0 || needsNoRecords.test(first)) {
       return first.toBuilder().clearRecords().build();
     }
-    VersionSignatures.verify(first.getHead(), replica.getRoster());
+    // No version follows a served one under keys that had been replaced by then.
+    long minRosterVersion = replica.getState().getRecovery().getServed().getRosterVersion();
+    if (!VersionSignatures.hasFormerMajority(
+        first.getHead(), replica.getRoster(), minRosterVersion)) {
+      VersionSignatures.verify(first.getHead(), replica.getRoster());
+    }
     ChainPage.Builder chain = first.toBuilder();
     for (ChainPage page = first; chain.getRecordsCount() < count && page.getRecordsCount() > 0; ) {
       page = fetchPage(regionId, firstNumber + chain.getRecordsCount());

@@ -141,15 +141,15 @@ public final class NationalRole implements TierRole {
     versionWriter = new VersionWriter(replica);
     deriver = new VersionDeriver(replica);
     derivationScheduler = new DerivationScheduler(replica, deriver);
-    signer = new VersionSigner(replica, deriver);
+    holderConnections = new HolderConnections(replica.config);
+    var checkpoints =
+        new CheckpointClient(holderConnections, replica::getRoster, new SecureRandom());
+    signer = new VersionSigner(replica, deriver, checkpoints);
     signatures = new SignatureCollector(replica, signer);
     regions = new RegionClients(replica.config);
     fileRepair = new FileRepair(replica, deriver, regions);
     regionUpdates = new RegionUpdates(replica, regions, signatures);
     copyAuditor = new CopyAuditor(replica, regions, regionUpdates);
-    holderConnections = new HolderConnections(replica.config);
-    var checkpoints =
-        new CheckpointClient(holderConnections, replica::getRoster, new SecureRandom());
     var invalidVersions = new InvalidVersions(replica, signatures);
     var recovery =
         new NationalRecovery(

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.aggregator.checkpoint.CheckpointClient;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
 import org.nareva.aggregator.state.Chains;
@@ -24,6 +25,7 @@ import org.nareva.client.Blobs;
 import org.nareva.config.Roster;
 import org.nareva.documents.Certificates;
 import org.nareva.documents.Certificates.Stage;
+import org.nareva.documents.HolderReports;
 import org.nareva.documents.VersionSignatures;
 import org.nareva.documents.Versions;
 import org.nareva.protocol.Hashes;
@@ -50,6 +52,7 @@ public final class VersionSigner {
   private final LocalReplica replica;
   private final RecordValidator validator;
   private final VersionDeriver deriver;
+  private final CheckpointClient holders;
   private final Set<ByteString> refusedHashes = ConcurrentHashMap.newKeySet();
   private final Set<ByteString> validatedHashes =
       Collections.newSetFromMap(
@@ -63,7 +66,8 @@ public final class VersionSigner {
 
   private final ResultCache<ChainHead, Version> verifiedHeads = new ResultCache<>(2);
 
-  public VersionSigner(LocalReplica replica, VersionDeriver deriver) {
+  public VersionSigner(LocalReplica replica, VersionDeriver deriver, CheckpointClient holders) {
+    this.holders = holders;
     this.deriver = deriver;
     this.replica = replica;
     validator = RecordValidator.create(replica);
@@ -74,7 +78,7 @@ public final class VersionSigner {
     ByteString record = request.getRecord();
     long number = Versions.parse(record).getNumber();
     GroupState state = awaitApplied(record, number);
-    long signedCount = countSignedRecords(state);
+    long signedCount = countSignedRecords(state, request.getIsEndorsement());
     if (request.getIsEndorsement()) {
       // No record of format 1 can be added, so an invalid one must not block its successors.
       for (long each = signedCount; each <= number; each++) {
@@ -139,12 +143,31 @@ public final class VersionSigner {
   }
 
   /** Returns the length of the prefix whose last record a majority has signed for readers. */
-  private long countSignedRecords(GroupState state) throws IOException {
+  private long countSignedRecords(GroupState state, boolean isEndorsement)
+      throws IOException, InterruptedException {
     ChainHead head = state.getRecovery().getServed().getHead();
     ByteString record = head.getVersion().getRecord();
-    return !record.isEmpty() && RecordChains.containsRecord(Chains.listVersions(state), record)
-        ? verifiedHeads.getOrCompute(head, () -> verifyHead(head)).getNumber() + 1
-        : 0;
+    if (record.isEmpty() || !RecordChains.containsRecord(Chains.listVersions(state), record)) {
+      return 0;
+    }
+    try {
+      return verifiedHeads.getOrCompute(head, () -> verifyHead(head)).getNumber() + 1;
+    } catch (RefusedException e) {
+      long minRosterVersion = state.getRecovery().getServed().getRosterVersion();
+      if (!VersionSignatures.hasFormerMajority(
+          head.getVersion(), replica.getRoster(), minRosterVersion)) {
+        throw e;
+      }
+      // A reseed has adopted this head from a region. Readers' signatures wait for its certificate.
+      if (!isEndorsement) {
+        return 0;
+      }
+      if (!HolderReports.permitsAdoption(holders.fetchValidReplies(), Hashes.compute(record))) {
+        throw new RefusedException(
+            Reason.BUSY, "former national keys signed the head, and no reseed is confirmed");
+      }
+      return Versions.parse(record).getNumber() + 1;
+    }
   }
 
   private Version verifyHead(ChainHead head) throws IOException {
