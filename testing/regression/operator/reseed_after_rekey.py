@@ -7,9 +7,10 @@ roster rekeys the national replicas; in the control it rekeys one site. If nothi
 
 import re
 
-from harness.scenario import log_message, require_within, run_on_federation
 from operator_federation import build_toml, describe_result
 from rekey_federation import RekeyFederation
+
+from harness.scenario import log_message, require_within, run_on_federation
 
 RECOVERY_TIMEOUT_S = 45
 
@@ -28,9 +29,7 @@ def run_test(federation, is_control):
     federation.sign_roster("--emergency", "--replace", *federation.rekey_nodes(*rekeyed_ids))
     federation.install_roster(*lost_ids)
     federation.start_processes(*lost_ids)
-    log_message(
-        federation.run_checked("roster", "publish", federation.operator, federation.roster, "--timeout", "60")
-    )
+    log_message(federation.run_checked("roster", "publish", federation.operator, federation.roster, "--timeout", "60"))
     require_within(lambda: re.search("reseed|waive", str(federation.list_problems())), 90, "advice in status", 1)
     log_message("problems before reseed:", federation.list_problems())
     federation.log_command("reseed", federation.operator, "--root-key", federation.root_key)
