@@ -315,7 +315,7 @@ These figures are from a 32-core AMD EPYC virtual machine, on loopback and a dis
 | Weights after the longest replay, 32 steps | 1.1 to 1.3 s as a process's first; then 0.6 s | `curl` of versions 64 and 32 at each of those replicas, restarted. Their manifests list 8 sites. |
 | Rebuilding a wiped replica with the files of 500 versions, 3.2 GB | 5.9, 5.9 and 9.3 s | `RebuildTimingTest` with `-Dnareva.rebuild.measure=true`: the replication layer alone, which meanwhile commits a summary every 250 ms, each within 93 ms. |
 
-`LongHistoryTest`, with `-Dnareva.history.measure=true`, checks that neither idling nor a round costs more at 2,000 versions than at 100. A snapshot holds every record: 0.9 MB there.
+`HistoryAllocationTest`, with `-Dnareva.history.measure=true`, checks that neither idling nor a round costs more at 2,000 versions than at 100. A snapshot holds every record: 0.9 MB there.
 
 ## The audit
 
