@@ -15,7 +15,7 @@ The digest's key is drawn after training, so that takes a memory snapshot and a 
 The limit is now rounded up, from the unit that the range already reserved for each site. `RotatedSumTest.smallClassAmongLargeOnesKeepsItsWeight` failed before.
 
 **One wider assumption.** An unattended import now follows a later header that reorders the columns. The proof holds only because no patient's id is a column name, and no undeclared multiline cell contains such a line.
-[Known issues](../../docs/known-issues.md) has the second condition.
+[Known issues](../../README.md#known-issues) has the second condition.
 
 ## Tests
 

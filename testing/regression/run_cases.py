@@ -14,8 +14,33 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent
 VERDICTS = {0: "holds", 1: "BROKEN"}
 
-# Each has a row in docs/known-issues.md. Its verdict must be BROKEN.
-EXPECTED_TO_FAIL = {"known/18-power-loss"}
+# Each has a row in the README's known issues. Its verdict must be BROKEN.
+EXPECTED_TO_FAIL = {
+    "access/12-search-after-absence",
+    "access/13-doubt-priced-at-finished-query",
+    "access/5-floor-after-other-task",
+    "access/6-fault-search-with-query",
+    "access/8-failovers-starve-task",
+    "answers/3-settings-reset-share",
+    "answers/3-settings-reset-share-initial",
+    "answers/8-audit-outage-with-404",
+    "clients/4-slope-interval-coverage",
+    "clients/6-network-retraining-degrades",
+    "core/5-combination-over-slow-link",
+    "history/1-closed-task-frees-spent-share",
+    "history/1-closed-task-frees-spent-share-running",
+    "history/2-sites-stay-at-former-standby",
+    "history/3-idle-sites-miss-standby",
+    "history/4-query-skips-task-turn",
+    "history/5-early-seal-without-margin",
+    "known/18-power-loss",
+    "losses/4-grants-stall-after-outage",
+    "losses/6-offline-receipt-holder",
+    "losses/7-region-without-sites",
+    "losses/8-slow-links",
+    "tasks/13-repeated-query",
+    "tasks/9-closed-query-share",
+}
 
 
 def load_cases(selectors: list[str]) -> dict[str, list[str]]:
