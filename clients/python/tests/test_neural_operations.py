@@ -27,6 +27,21 @@ CALLS = {
     diff __len__ T device dtype is_cuda is_nested is_sparse layout mT ndim shape celu elu gelu glu
     hardsigmoid hardswish hardtanh leaky_relu logsigmoid mish normalize relu6 selu silu softplus
     softshrink softsign tanhshrink cpu expit ndimension""": "f(x)",
+    "absolute acos arccos arcsin arctan asin erfc exp2": "f(x)",
+    "lgamma negative ravel trace": "f(x)",
+    """arctan2 divide fmax fmin greater greater_equal inner less less_equal multiply not_equal
+    subtract true_divide xlogy""": "f(x, y); f(x, y[0])",
+    "bitwise_not": "f(m)",
+    "bitwise_xor": "f(m, n)",
+    "bucketize": "f(x, torch.tensor([0.3, 0.6]))",
+    "concatenate": "f([x, y])",
+    "logcumsumexp": "f(x, 0); f(x, -1)",
+    "swapdims": "f(x, 0, 1)",
+    "split_with_sizes": "f(x, [1, 3])",
+    "std_mean var_mean": "f(x); f(x, dim=0); f(x, dim=-1)",
+    "tensor_split": "f(x, 2)",
+    "unfold": "f(x, 0, 2, 1); f(x, 1, 2, 2)",
+    "_weight_norm": "f(x, y[:, :1], 0)",
     "requires_grad": "f(i)",
     "diag": "f(x); f(x[0])",
     """add atan2 div eq fmod ge gt le logaddexp lt maximum minimum mul ne pow remainder

@@ -15,20 +15,24 @@ from torch.nn import functional
 
 # Each stands for torch.NAME, Tensor.NAME and Tensor.NAME_, where they exist.
 _TENSOR_NAMES = """
-    abs add addcdiv addcmul addmm all amax amin any arange argmax argmin argsort as_tensor asinh
-    atan atan2 baddbmm bitwise_and bitwise_or bmm bool broadcast_tensors broadcast_to cat ceil chunk
-    clamp clamp_max clamp_min clip clone concat contiguous copy cos cosh count_nonzero cpu cumprod
-    cumsum diag diag_embed diagonal diff dim div dot double einsum eq erf exp expand expand_as expm1
-    eye fill flatten flip float floor floor_divide fmod frac full full_like gather ge gt hstack
-    index_add index_select int is_complex is_contiguous is_floating_point isfinite isinf isnan le
-    lerp linspace log log10 log1p log2 log_softmax logaddexp logical_and logical_not logical_or
-    logical_xor logit logsumexp long lt masked_fill matmul max maximum mean median min minimum mm
-    movedim mul mv nan_to_num nanmean nansum narrow ndimension ne neg new_full new_ones new_tensor
-    new_zeros norm numel ones ones_like outer permute pow prod reciprocal relu remainder repeat
-    repeat_interleave reshape reshape_as roll round rsqrt scatter scatter_add select sigmoid sign
-    sin sinh size softmax sort split sqrt square squeeze stack std sub sum swapaxes t take_along_dim
-    tan tanh tensor tensordot tile to topk transpose tril triu trunc type type_as unbind unflatten
-    unsqueeze var view view_as vstack where zero zeros zeros_like
+    abs absolute acos add addcdiv addcmul addmm all amax amin any arange arccos arcsin arctan
+    arctan2 argmax argmin argsort as_tensor asin asinh atan atan2 baddbmm bitwise_and bitwise_not
+    bitwise_or bitwise_xor bmm bool broadcast_tensors broadcast_to bucketize cat ceil chunk clamp
+    clamp_max clamp_min clip clone concat concatenate contiguous copy cos cosh count_nonzero cpu
+    cumprod cumsum diag diag_embed diagonal diff dim div divide dot double einsum eq erf erfc exp
+    exp2 expand expand_as expm1 eye fill flatten flip float floor floor_divide fmax fmin fmod frac
+    full full_like gather ge greater greater_equal gt hstack index_add index_select inner int
+    is_complex is_contiguous is_floating_point isfinite isinf isnan le lerp less less_equal lgamma
+    linspace log log10 log1p log2 log_softmax logaddexp logcumsumexp logical_and logical_not
+    logical_or logical_xor logit logsumexp long lt masked_fill matmul max maximum mean median min
+    minimum mm movedim mul multiply mv nan_to_num nanmean nansum narrow ndimension ne neg negative
+    new_full new_ones new_tensor new_zeros norm not_equal numel ones ones_like outer permute pow
+    prod ravel reciprocal relu remainder repeat repeat_interleave reshape reshape_as roll round
+    rsqrt scatter scatter_add select sigmoid sign sin sinh size softmax sort split split_with_sizes
+    sqrt square squeeze stack std std_mean sub subtract sum swapaxes swapdims t take_along_dim tan
+    tanh tensor tensor_split tensordot tile to topk trace transpose tril triu true_divide trunc type
+    type_as unbind unflatten unfold unsqueeze var var_mean view view_as vstack where xlogy zero
+    zeros zeros_like
 """
 _OPERATOR_NAMES = """
     and eq floordiv getitem iand invert ior ipow len or pow rdiv rpow rsub setitem xor
@@ -66,6 +70,8 @@ OPERATIONS: dict[str, Callable[..., Any]] = {
     **{f"Tensor.{name}": getattr(Tensor, name).__get__ for name in _PROPERTY_NAMES.split()},
     **{f"functional.{name}": getattr(functional, name) for name in _FUNCTIONAL_NAMES.split()},
     "Tensor.detach": Tensor.detach,
+    "torch.layer_norm": torch.layer_norm,
+    "torch._weight_norm": torch._weight_norm,
     "torch.gru_cell": torch.gru_cell,
     "torch.rnn_relu_cell": torch.rnn_relu_cell,
     "torch.rnn_tanh_cell": torch.rnn_tanh_cell,

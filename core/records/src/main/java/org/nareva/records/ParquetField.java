@@ -81,7 +81,7 @@ record ParquetField(
       case PqInterval interval ->
           Duration.ofDays(interval.days()).plusMillis(interval.milliseconds());
       case Instant time when timeZone != null ->
-          time.atZone(ZoneId.of(timeZone)).toOffsetDateTime();
+          time.atZone(ZoneId.of(timeZone, ZoneId.SHORT_IDS)).toOffsetDateTime();
       default -> value;
     };
   }

@@ -8,6 +8,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -92,6 +93,13 @@ class CellTypesTest {
 
     assertThat(listCells(snapshot)).containsExactly(expectedCell);
     assertThat(snapshot.manifest().warnings()).singleElement().asString().contains(expectedCause);
+  }
+
+  @Test
+  void timestampKeepsAnAbbreviatedTimeZone() {
+    var field = new ParquetField(FieldType.VALUE, false, null, "EST");
+
+    assertThat(field.convertValue(Instant.EPOCH)).hasToString("1969-12-31T19:00-05:00");
   }
 
   @Test

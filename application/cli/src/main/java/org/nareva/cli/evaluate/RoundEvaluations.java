@@ -14,6 +14,8 @@ import org.nareva.config.NodeConfig;
 import org.nareva.documents.Versions;
 import org.nareva.model.evaluation.PrivateEvaluation;
 import org.nareva.model.heldout.ModelBundle;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Version;
 import org.nareva.tensors.TensorFile;
 
@@ -71,7 +73,15 @@ final class RoundEvaluations {
       List<PrivateEvaluation> evaluations, Model model, long firstNumber, long latestNumber)
       throws IOException, InterruptedException {
     for (long number = firstNumber; number <= latestNumber; number++) {
-      Model next = number == firstNumber ? model : downloadModel(number);
+      Model next;
+      try {
+        next = number == firstNumber ? model : downloadModel(number);
+      } catch (RefusedException e) {
+        if (e.getReason() != Reason.NOT_FOUND) {
+          throw e;
+        }
+        return; // That version has lost its files, and with them its evaluation.
+      }
       boolean hasSameWeights = next.digest().equals(model.digest());
       boolean isRound = next.version().getOrigin() == Version.Origin.ORIGIN_UNSPECIFIED;
       PrivateEvaluation evaluation = next.evaluation();
