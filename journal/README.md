@@ -39,6 +39,7 @@ The tables list the key decisions. The other entries in each directory are mostl
 | [Refusing a disk from another history](replication/k01-foreign-disk.md) | |
 | [Tokens for clean restarts](replication/k38-clean-restart.md), and [overriding the fence](recovery/k14-override-on-restored-disk.md) | [The recovery watermark](replication/majority-restart.md) |
 | [One rule for leader health](replication/leader-health.md), and [slow links](replication/slow-uplinks-and-leadership.md) | |
+| [The history is in mapped pages](replication/history-in-pages.md), and [a failed read proves nothing](replication/failed-read-taken-for-loss.md) | |
 
 ## [recovery/](recovery)
 
@@ -49,6 +50,7 @@ The tables list the key decisions. The other entries in each directory are mostl
 | [One repair path for missing files](recovery/file-repair.md) | |
 | [Key holders drain](recovery/key-holders-drain.md) | |
 | [Replaying the logs of earlier formats](recovery/old-log-replay.md) | |
+| [The national leader keeps two regional copies](recovery/second-regional-copy.md), and [key holders record a seeding](recovery/reseed-survey-in-leader-memory.md) | |
 
 ## [enrolment/](enrolment)
 
@@ -59,6 +61,7 @@ The tables list the key decisions. The other entries in each directory are mostl
 | [A region vouches for its hospitals](enrolment/batches.md), with the count of manual steps | |
 | [Named readers with scopes](enrolment/named-readers.md) | |
 | [A group grows and shrinks through a roster](enrolment/changing-the-voters.md) | |
+| [Readers at the key holders](enrolment/readers-at-the-key-holders.md) | |
 
 ## [versions/](versions)
 
@@ -90,6 +93,7 @@ The tables list the key decisions. The other entries in each directory are mostl
 | [A sandbox for a site's own trainer](trainers/own-trainer.md) | |
 | [Restoring a module's state between patients](trainers/k43-state-between-patients.md) | [A process for each patient](trainers/patient-isolation.md) |
 | [Clipping patients in batches](trainers/batched-clipping.md), and [training a network without tuning](trainers/neural-defaults.md) | |
+| [An allow list of operations](trainers/allowed-operations.md) | |
 
 ## [records/](records)
 
@@ -97,6 +101,7 @@ The tables list the key decisions. The other entries in each directory are mostl
 | --- | --- |
 | [Validating a live CSV file](records/records.md), [watching its writers](records/k10-changing-records.md), and the entries on captions, footers and totals | [Importing records](records/records-import.md) |
 | [One label from OMOP and FHIR](records/recipes.md) | |
+| [One stored import](records/one-stored-import.md), [one value for each cell](records/one-value-for-each-cell.md), and [no guessed code](records/recipe-codes.md) | |
 
 ## [operations/](operations)
 
