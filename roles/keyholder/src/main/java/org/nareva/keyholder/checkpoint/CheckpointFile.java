@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.zip.CRC32C;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.HolderWrite;
@@ -47,6 +48,9 @@ public final class CheckpointFile implements CheckpointStore, AutoCloseable {
 
   private volatile boolean hasFailedWrite;
 
+  /** The first key whose read from the archive has failed, until a probe reads it; or empty. */
+  private final AtomicReference<String> unreadableKey = new AtomicReference<>("");
+
   /** When the write or probe in progress counts as hung. */
   private volatile OptionalLong operationDeadlineNanos = OptionalLong.empty();
 
@@ -62,6 +66,7 @@ public final class CheckpointFile implements CheckpointStore, AutoCloseable {
           "%s is missing; delete %s, and this key holder inherits the others' state"
               .formatted(archive.file, file));
     }
+    probeArchive();
   }
 
   @Override
@@ -72,6 +77,7 @@ public final class CheckpointFile implements CheckpointStore, AutoCloseable {
           ? archive.readBlob(key)
           : value;
     } catch (IOException e) {
+      unreadableKey.updateAndGet(current -> current.isEmpty() ? key : current);
       throw new RefusedException(Reason.STORAGE_FAILURE, "cannot read " + e.getMessage());
     }
   }
@@ -111,11 +117,13 @@ public final class CheckpointFile implements CheckpointStore, AutoCloseable {
   public boolean isWritable() {
     OptionalLong deadlineNanos = operationDeadlineNanos;
     return !hasFailedWrite
+        && unreadableKey.get().isEmpty()
         && (deadlineNanos.isEmpty() || System.nanoTime() - deadlineNanos.getAsLong() < 0);
   }
 
   /** Updates {@link #isWritable} between writes, which a paused federation never causes. */
   public synchronized void probeDisk() {
+    probeArchive();
     if (hasFailedWrite) {
       try {
         putAll(Map.of());
@@ -132,6 +140,21 @@ public final class CheckpointFile implements CheckpointStore, AutoCloseable {
       } finally {
         operationDeadlineNanos = OptionalLong.empty();
       }
+    }
+  }
+
+  /** Repeats the failed read, or else looks up an absent key, which reads the header and index. */
+  private void probeArchive() {
+    String failedKey = unreadableKey.get();
+    startOperation();
+    try {
+      var _ = get(failedKey.isEmpty() ? BlobTransaction.getKey(ByteString.EMPTY) : failedKey);
+      unreadableKey.compareAndSet(failedKey, "");
+    } catch (RefusedException _) {
+      // get has set unreadableKey.
+    } finally {
+      close(); // An open connection would keep reading a deleted file.
+      operationDeadlineNanos = OptionalLong.empty();
     }
   }
 

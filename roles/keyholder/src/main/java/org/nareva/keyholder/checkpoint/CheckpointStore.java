@@ -15,7 +15,10 @@ public interface CheckpointStore {
    */
   void putAll(Map<String, ByteString> entries);
 
-  /** Returns false while a write hangs, and from a failed one until one succeeds. Never blocks. */
+  /**
+   * Returns false while an operation hangs, and from a failed write or read until its repetition
+   * succeeds. Never blocks.
+   */
   default boolean isWritable() {
     return true;
   }

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -95,6 +96,46 @@ class CheckpointFileTest {
       assertThatThrownBy(() -> new CheckpointFile(directory)).hasMessageContaining("is missing");
       Files.move(moved, archive);
       assertThat(store.get(key)).isNotEmpty();
+    }
+  }
+
+  @Test
+  void archiveWithADamagedHeaderIsUnhealthyWithoutARead() throws IOException {
+    writeBlobs();
+    Path archive = directory.resolve(BlobArchive.FILE_NAME);
+    byte[] content = Files.readAllBytes(archive);
+
+    try (var store = new CheckpointFile(directory)) {
+      assertThat(store.isWritable()).isTrue();
+      Files.write(archive, new byte[4096], StandardOpenOption.WRITE);
+      store.probeDisk();
+      assertThat(store.isWritable()).isFalse();
+    }
+    try (var store = new CheckpointFile(directory)) {
+      assertThat(store.isWritable()).isFalse();
+      Files.write(archive, content);
+      store.probeDisk();
+      assertThat(store.isWritable()).isTrue();
+    }
+  }
+
+  @Test
+  void isUnhealthyFromAFailedReadUntilThatBlobIsReadable() throws IOException {
+    List<ByteString> blobs = writeBlobs();
+    Path archive = directory.resolve(BlobArchive.FILE_NAME);
+    byte[] content = Files.readAllBytes(archive);
+    byte[] damaged = content.clone();
+    Arrays.fill(damaged, content.length / 2, content.length / 2 + (64 << 10), (byte) 0xff);
+    Files.write(archive, damaged);
+
+    try (var store = new CheckpointFile(directory)) {
+      assertThatThrownBy(() -> blobs.forEach(blob -> store.get(getKey(blob))))
+          .hasMessageContaining("STORAGE_FAILURE");
+      store.probeDisk();
+      assertThat(store.isWritable()).isFalse();
+      Files.write(archive, content);
+      store.probeDisk();
+      assertThat(store.isWritable()).isTrue();
     }
   }
 

@@ -140,7 +140,8 @@ final class ProblemFinder {
         failedDiskIds.stream().sorted(),
         "The checkpoint cannot be written at",
         "key holder",
-        "A round needs %d. Repair the data directory of each.".formatted(Roster.KEY_THRESHOLD));
+        "A round needs %d. Repair the data directory of each, or empty it if its records.db is damaged."
+            .formatted(Roster.KEY_THRESHOLD));
     Set<String> emptyIds =
         Maps.filterValues(replies.holders(), KeyHolderStatus::getIsEmpty).keySet();
     addProblem(
