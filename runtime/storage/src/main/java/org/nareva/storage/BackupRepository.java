@@ -37,6 +37,7 @@ public final class BackupRepository {
   private final Set<Path> damagedCopies = new HashSet<>();
 
   private final Set<BlobId> unreadableIds = new HashSet<>();
+  private final Set<Path> unreadableSnapshots = new HashSet<>();
 
   private ProgressListener progress = ProgressListener.NONE;
   private String step = "";
@@ -186,6 +187,11 @@ public final class BackupRepository {
         .toList();
   }
 
+  /** Returns the files in {@code snapshots/} of which a read has failed. */
+  public List<Path> listUnreadableSnapshots() {
+    return unreadableSnapshots.stream().sorted().toList();
+  }
+
   /** Returns the snapshot's file {@code path}, unless it has no intact copy of one. */
   public Optional<byte[]> findContent(String name, String path) throws IOException {
     Optional<Path> copy =
@@ -290,6 +296,7 @@ public final class BackupRepository {
     try {
       parts = new String(Files.readAllBytes(file), StandardCharsets.UTF_8).split("\n", 2);
     } catch (IOException e) {
+      unreadableSnapshots.add(file);
       throw new IOException("cannot read " + file + ": " + e, e);
     }
     if (parts.length < 2 || !computeChecksum(parts[1]).equals(parts[0])) {

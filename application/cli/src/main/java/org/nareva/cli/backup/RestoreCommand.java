@@ -2,6 +2,7 @@ package org.nareva.cli.backup;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -64,19 +65,20 @@ final class RestoreCommand implements Callable<Integer> {
     String name =
         snapshotName == null ? selectSnapshot(repository, ownNames, replica) : snapshotName;
     if (replica.isPresent() && BackupOptions.hasPeers(config)) {
-      SnapshotChecks.requireElectable(config, name, replica.get().readVoterIds(name));
+      SnapshotChecks.requireElectable(config, repository, name, replica.get().readVoterIds(name));
     }
     Path data = config.getDataDirectory();
     // Only the national tier recovers its records, and with them the use of the payloads.
     boolean omitsLog =
         config.getSelf().role() == Role.NATIONAL && !replica.orElseThrow().hasIntactLog(ownNames);
     // The unreadable snapshot may be further than the selected one, or have the only log.
-    if (snapshotName == null && !repository.listUnreadableObjects().isEmpty()) {
+    List<Path> blockingFiles = new ArrayList<>(repository.listUnreadableSnapshots());
+    blockingFiles.addAll(repository.listUnreadableObjects());
+    if (snapshotName == null && !blockingFiles.isEmpty()) {
       throw new IOException(
           ("cannot read %s, so nothing was restored. Correct the permissions or the disk, or name a"
                   + " --snapshot of %s")
-              .formatted(
-                  BackupOptions.describeFiles(repository.listUnreadableObjects()), ownNames));
+              .formatted(BackupOptions.describeFiles(blockingFiles), ownNames));
     }
     Extraction extraction;
     try (var _ = DirectoryLock.acquire(data);

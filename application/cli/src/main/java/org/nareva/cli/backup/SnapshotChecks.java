@@ -66,17 +66,39 @@ final class SnapshotChecks {
     }
   }
 
+  /** Returns the snapshot's active roster, unless it has no intact, certified one. */
+  private static Optional<Roster> findStoredRoster(
+      NodeConfig config, BackupRepository repository, String name) throws IOException {
+    try {
+      RosterSet stored =
+          RosterSet.parseFrom(repository.findContent(name, "roster").orElse(new byte[0]));
+      return Optional.of(stored)
+          .filter(RosterSet::hasActive)
+          .map(set -> config.getRosters().getState().parseRoster(set.getActive()))
+          .filter(CertifiedRoster::isCertified)
+          .map(CertifiedRoster::roster);
+    } catch (InvalidProtocolBufferException | ConfigException _) {
+      return Optional.empty();
+    }
+  }
+
   /**
    * Requires that a log with {@code voterIds} can elect this replica. The other replicas are empty,
-   * so no other can be elected. The installed roster may be old, so the servers are asked too.
+   * so no other can be elected. The installed roster may be old, so the newest of it, the servers'
+   * and the snapshot's own decides.
    */
-  static void requireElectable(NodeConfig config, String name, Set<String> voterIds)
+  static void requireElectable(
+      NodeConfig config, BackupRepository repository, String name, Set<String> voterIds)
       throws IOException {
     Member self = config.getSelf();
     List<Member> servers = new ArrayList<>(config.getRoster().getKeyHolders());
     servers.addAll(config.getRoster().getReplicas(Roster.NATIONAL_GROUP));
     servers.remove(self);
-    Roster roster = new RosterExchange(config, ROSTER_TIMEOUT).fetchActiveRoster(servers);
+    Roster fetched = new RosterExchange(config, ROSTER_TIMEOUT).fetchActiveRoster(servers);
+    Roster roster =
+        findStoredRoster(config, repository, name)
+            .filter(stored -> stored.getVersion() > fetched.getVersion())
+            .orElse(fetched);
     Set<String> listedIds =
         roster.getReplicas(self.group()).stream().map(Member::id).collect(Collectors.toSet());
     Set<String> remainingIds = Sets.intersection(voterIds, listedIds);

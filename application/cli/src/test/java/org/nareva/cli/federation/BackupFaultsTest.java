@@ -135,6 +135,18 @@ class BackupFaultsTest {
   }
 
   @Test
+  void unreadableSnapshotFileIsSkippedOnlyWithANamedSnapshot() throws IOException {
+    runSuccessfully("backup", node, backups);
+    Path olderFile = backups.resolve("snapshots").resolve(listSnapshots().getFirst());
+    Files.delete(olderFile);
+    Files.createDirectory(olderFile);
+
+    assertFailure(runRestore(), olderFile + ", so nothing was restored");
+
+    runSuccessfully("restore", node, backups, "--snapshot", listSnapshots().getLast());
+  }
+
+  @Test
   void logWithZeroedTailIsNotSaved() throws IOException {
     zeroLogTail(findSegment());
     Path newBackups = backups.resolve("new");

@@ -38,6 +38,14 @@ class OutdatedBackupTest {
         federation.getStartedConfig(NATIONAL_ID).getRosters().storeFirstRoster(DurableFiles::write);
       }
     }
+    Path sharedBackups = directory.resolve("shared-backups");
+    for (String name : List.of("pilot", "current")) {
+      Path site = directory.resolve(name, "federation/nodes", SITE_ID);
+      runSuccessfully("backup", site, sharedBackups, "--keep=1");
+    }
+    assertThat(DurableFiles.listNames(sharedBackups.resolve("snapshots")))
+        .as("the pilot's snapshot has releases that the newest lacks")
+        .hasSize(2);
     for (String id : List.of(NATIONAL_ID, SITE_ID)) {
       Path backups = directory.resolve("backups").resolve(id);
       runSuccessfully("backup", directory.resolve("pilot/federation/nodes").resolve(id), backups);
@@ -52,6 +60,29 @@ class OutdatedBackupTest {
       assertThat(Stream.of("raft", Ledger.FILE_NAME).map(node.resolve("data")::resolve))
           .noneMatch(Files::exists);
     }
+  }
+
+  /** The installed roster is the first, and no server answers. */
+  @Test
+  void currentSnapshotIsJudgedByItsOwnRoster() throws Exception {
+    var consortium = new Consortium(directory);
+    Path node = consortium.getNode(NATIONAL_ID);
+    Path backups = directory.resolve("backups");
+    try (var federation = new InProcessFederation(consortium.directory)) {
+      federation.startNodes();
+      waitUntil(() -> federation.getLatestVersion().getNumber() > 0);
+      federation.control(ControlRequest.newBuilder().setSetPaused(true));
+      replaceReplica(
+          consortium, federation, "national-1", List.of(NATIONAL_ID, "national-2", "national-3"));
+      replaceReplica(
+          consortium, federation, "national-2", List.of(NATIONAL_ID, "national-3", "national-4"));
+      runSuccessfully("backup", node, backups);
+    }
+    DurableFiles.deleteRecursively(node.resolve("data"));
+
+    runSuccessfully("restore", node, backups);
+
+    assertThat(node.resolve("data/raft")).exists();
   }
 
   /** The installed roster is the first, so only the other servers show the change. */
