@@ -19,4 +19,4 @@
 
 **Test.** `RegionalCopiesTest`.
 
-**Cost.** Two calls for each version, at most one log entry every 3 s, and one small call to each region every 15 s. A scan of 131,400 versions takes 64 minutes, which is how long a single lost file of an old version can wait. While one region is down, the loss of another's old copies is not seen.
+**Cost.** Two calls for each version, at most one log entry every 3 s, and one small call to each region every 15 s. A scan of 131,400 versions takes 64 minutes, which is how long a single lost file of an old version can wait.

@@ -6,21 +6,24 @@ import static org.nareva.cli.federation.Consortium.runSuccessfully;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
 import com.google.common.collect.Lists;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.client.Blobs;
 import org.nareva.config.Member;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.storage.DurableFiles;
 
-/** Two regions store each served version, whichever regions fail or leave. No site runs. */
+/** Two regions store each served version, whichever regions fail or leave. */
 class RegionalCopiesTest {
   private static final String NATIONAL_ID = "national-0";
 
@@ -68,6 +71,23 @@ class RegionalCopiesTest {
   }
 
   @Test
+  void emptiedRegionsCopiesAreReplacedWhileAnotherRegionIsDown() throws Exception {
+    startFederation();
+    federation.stopNode("region-0-replica-0");
+    federation.stopNode("region-1-replica-0");
+    publishModels(6);
+    federation.awaitLeaderStatus(status -> status.getUndercopiedVersionsList().contains(6L));
+    federation.startNode("region-1-replica-0");
+    federation.awaitLeaderStatus(status -> status.getUndercopiedVersionsCount() == 0);
+
+    federation.stopNode("region-1-replica-0");
+    federation.deleteData(List.of("region-1-replica-0"));
+    federation.startNode("region-1-replica-0");
+
+    awaitTwoCopies("region-1", "region-2");
+  }
+
+  @Test
   void nationalReplicaIsReadyOnlyWithTheRecoveredFiles() throws Exception {
     federation = new InProcessFederation(directory, List.of(8), 3, 1);
     startServers();
@@ -96,6 +116,55 @@ class RegionalCopiesTest {
           }
           return unreadyIds.isEmpty();
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A running leader does not record the loss, so readiness waits for the file",
+      withExceptions = AssertionError.class)
+  void fileThatNoNodeHasKeepsNoRestartedReplicaUnready() throws Exception {
+    federation = new InProcessFederation(directory, List.of(8), 3, 1);
+    String lostName =
+        Blobs.toId(FileFaultScenario.trainVersion(federation).getKeySum()).toFileName();
+    List<String> ids = List.of(NATIONAL_ID, "national-1", "national-2");
+    for (String id : ids) {
+      federation.stopNode(id);
+    }
+    federation.deleteData(ids);
+    for (String id : ids) {
+      federation.startNode(id);
+    }
+    for (String id : ids) {
+      waitUntil(() -> federation.getAggregator(id).getStatus().getReady());
+    }
+    String followerId =
+        ids.stream()
+            .filter(id -> !federation.getAggregator(id).getStatus().getLeader())
+            .findFirst()
+            .orElseThrow();
+
+    List<String> stoppedIds =
+        List.of("region-0-replica-0", "region-0-replica-1", "region-0-replica-2", followerId);
+    for (String id : stoppedIds) {
+      federation.stopNode(id);
+    }
+    List<Path> copies =
+        Lists.transform(
+            Stream.concat(stoppedIds.stream(), ids.stream()).toList(),
+            id -> federation.getStartedConfig(id).getDataDirectory().resolve("payloads", lostName));
+    waitUntil(
+        () -> {
+          int deletedCount = 0; // A running replica may refetch its copy between two deletions.
+          for (Path copy : copies) {
+            deletedCount += Files.deleteIfExists(copy) ? 1 : 0;
+          }
+          return deletedCount == 0;
+        });
+    for (String id : stoppedIds) {
+      federation.startNode(id);
+    }
+    waitUntil(() -> federation.getAggregator(followerId).getStatus().getReady());
+    assertThat(copies).noneMatch(Files::exists);
   }
 
   private void startFederation() throws Exception {

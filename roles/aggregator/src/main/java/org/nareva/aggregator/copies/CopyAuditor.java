@@ -50,6 +50,7 @@ public final class CopyAuditor {
   private final LocalReplica replica;
   private final RegionClients regions;
   private final RegionUpdates updates;
+  private final KnownCopies knownCopies = new KnownCopies();
 
   /** The versions that were last found to have too few copies. Guarded by itself. */
   private final BitSet deficientNumbers = new BitSet();
@@ -151,7 +152,7 @@ public final class CopyAuditor {
     /** By region id, and then by the version's offset from {@code firstNumber}. */
     private final Map<String, BitSet> listings = new HashMap<>();
 
-    private int silentCount;
+    private final Set<String> silentIds = new HashSet<>();
 
     Pass(int firstNumber, int endNumber, boolean isArchived) {
       this.firstNumber = firstNumber;
@@ -168,9 +169,12 @@ public final class CopyAuditor {
         Optional<BitSet> listing = TaskFailures.awaitResult(call.getValue());
         if (listing.isPresent()) {
           listings.put(call.getKey(), listing.get());
+          for (int number = firstNumber; number < endNumber; number++) {
+            knownCopies.setStored(call.getKey(), number, isListed(call.getKey(), number));
+          }
         } else {
           failedIds.add(call.getKey());
-          silentCount++;
+          silentIds.add(call.getKey());
         }
       }
       for (int number = firstNumber; number < endNumber; number++) {
@@ -186,6 +190,7 @@ public final class CopyAuditor {
         int missingCount = countMissingCopies(number);
         for (String id : missingCount > 0 ? listCandidates(number) : List.<String>of()) {
           if (missingCount > 0 && requestCopy(id, number)) {
+            knownCopies.setStored(id, number, true);
             missingCount--;
             hasCopied = true;
           }
@@ -209,7 +214,14 @@ public final class CopyAuditor {
       }
       return Math.min(FileRetention.COPY_COUNT, regionIds.size())
           - (int) listings.keySet().stream().filter(id -> isListed(id, number)).count()
-          - (number < copiedCount ? silentCount : 0);
+          - (number < copiedCount ? countSilentCopies(number) : 0);
+    }
+
+    private int countSilentCopies(int number) {
+      return (int)
+          silentIds.stream()
+              .filter(id -> knownCopies.isPresumedStored(id, number, regionIds))
+              .count();
     }
 
     /** A region that has not taken the version's record is probably down, and is asked last. */
