@@ -74,6 +74,7 @@ class DeriveExportsTest {
           9203,2024-01-15,2024-01-15,4216643,0 ~ ~ ~ 1:4:0:1
           9201,2024-01-15,2024-01-22,4216643,0 9201,2024-01-22,2024-01-24,0,0 ~ ~ ~ 1:4:1:1
           9201,2020-01-01,2099-12-31,0,0 9201,2024-01-15,2024-01-22,0,0 ~ ~ ~ 1:4:1:0 3:7:0:0
+          9201,2024-03-01,2099-12-31,32220,0 32037,2024-03-03,2024-03-06,0,0 32037,2024-03-10,2024-03-12,0,0 ~ ~ ~ 1:4:0:0
           9201,2024-02-05T00:00+01:00,2024-02-09T12:00+01:00,0,0 ~ ~ ~ 1:4:0:0 2:4:0:0
           9201,2024-02-04T23:00:00Z,2024-02-09T11:00:00Z,0,0 ~ add --time-zone ~ --time-zone=Europe/Berlin ~ 1:4:0:0 2:4:0:0
           9201,2024-02-05T00:00:00Z,2024-02-09T00:00:00Z,0,0 ~ ~ ~ 1:4:0:0 2:4:0:0
@@ -100,9 +101,14 @@ class DeriveExportsTest {
           'coding':[{'code':'oth'},{'system':'urn:x','code':'9'}] ~ add --discharge 'urn:x|9=MEANING' ~ --discharge=urn:x|9=died ~ 1:4:1:1
           'coding':[{'system':'urn:x','code':'hosp'}] ~ dischargeDisposition has codes ~ --discharge=urn:x|hosp=transfer ~ 1:4:1:0
           'coding':[{'code':'20'}] ~ add --discharge 20=MEANING ~ --discharge=20=other ~ 1:4:1:0 2:7:0:0
-          'text':'Expired' ~ add --discharge Expired=MEANING ~ --discharge=expired=died ~ 1:4:1:1
+          'text':'Expired' ~ in Encounter/2; for each text, add --discharge TEXT=MEANING ~ --discharge=expired=died ~ 1:4:1:1
           'coding':[{'code':'home'}],'extension':[{'url':'urn:x','valueCode':'4'}] ~ urn:x|4 ~ --discharge=urn:x|4=against-advice ~ 1:4:1:0
           'extension':[{'url':'http://hl7.org/fhir/StructureDefinition/data-absent-reason','valueCode':'unknown'}] ~ ~ ~ 1:4:1:0 2:7:0:0
+          'text':'Expired','extension':[{'url':'urn:x','valueDate':'2024-01-19'}] ~ in Encounter/2 ~ --discharge=Expired=died ~ 1:4:1:1
+          'text':'a=b' ~ in Encounter/2 ~ --discharge=a=b=died ~ 1:4:1:1
+          'coding':[{'system':'http://www.nubc.org/x','code':'62'}] ~ ~ --discharge=http://www.nubc.org/x|62=transfer ~ 1:4:1:0
+          'coding':[{'code':'other-hcf'},{'system':'http://www.nubc.org/x','code':'03'}] ~ ~ ~ 1:4:1:0 2:7:0:0
+          'coding':[{'code':'other-hcf'},{'system':'http://www.nubc.org/x','code':'02'}] ~ ~ ~ 1:4:1:0
           07 ~ ~ ~ 1:4:1:1
           04 ~ ~ ~ 1:4:1:0
           01 ~ ~ ~ 1:4:1:0 2:7:0:0
@@ -132,6 +138,11 @@ class DeriveExportsTest {
           'class':{'code':'IMP'},'status':'canceled' ~ add --status canceled=MEANING ~ --status=canceled=void ~ 1:4:0:0
           'class':{'code':'IMP'},'priority':{'coding':[{'system':'urn:x','code':'P'}]} ~ Encounter.priority has codes ~ --priority=urn:x|P=elective ~ 1:4:0:0 2:7:0:0
           'class':{'code':'IMP'},'extension':[{'url':'urn:DischargeMethod','valueCodeableConcept':{'coding':[{'system':'urn:x','code':'4'}]}}] ~ urn:x|4 ~ --discharge=urn:x|4=died ~ 1:4:1:1
+          'class':{'code':'IMP'},'extension':[{'url':'urn:discharge-plan','valueCoding':{'code':'other-hcf'}}] ~ 'urn:discharge-plan=MEANING' ~ --discharge=urn:discharge-plan=unstated ~ 1:4:1:0 2:7:0:0
+          'class':{'code':'IMP'},'extension':[{'url':'urn:discharge-state','valueString':'dead'}] ~ the code URL|VALUE ~ --discharge=urn:discharge-state|dead=died ~ 1:4:1:1
+          'class':{'code':'IMP'},'priority':{'coding':[{'code':'R'},{'system':'urn:x','code':'3'}]} ~ ~ --priority=urn:x|3=elective ~ 1:4:0:0 2:7:0:0
+          'class':{'code':'IMP'},'priority':{'coding':[{'code':'EL'}]} ~ ~ --priority=EL=other ~ 1:4:1:0 2:7:0:0
+          'class':{'code':'IMP'},'extension':[{'url':'urn:DischargeMethod','valueCoding':{'code':'home'}}],'hospitalization':{'dischargeDisposition':{'text':'Expired'}} ~ in Encounter/2 ~ --discharge=Expired=died ~ 1:4:1:1
           'class':{'code':'IMP'},'partOf':{'reference':'Encounter/9'} ~ it lacks 1 visits ~ --allow-absent-references ~ 1:4:1:0 2:7:0:0
           'class':{'code':'IMP'},'diagnosis':[{'condition':{'reference':'Condition/9'}}] ~ Encounter.diagnosis ~ --allow-absent-references ~ 1:4:1:0 2:7:0:0
           """)
@@ -166,6 +177,8 @@ class DeriveExportsTest {
           'deceasedDateTime':'20240120' ~ ~ ~ 1:4:0:1
           'deceasedDateTime':'1/20/24' ~ line 1: deceasedDateTime is not a date ~ ~
           'deceasedDateTime':'1900-01-01' ~ before the first admission ~ ~
+          'deceasedDateTime':'1900' ~ patient a: the date of a death ~ ~
+          'deceasedDateTime':'9999-12-31' ~ line 1: deceasedDateTime is a placeholder ~ ~
           'deceasedBoolean':'Y' ~ deceasedBoolean is neither ~ ~
           'gender':'M' ~ Patient.gender has codes ~ --sex=M=male ~ 1:4:0:0
           """)
@@ -202,6 +215,10 @@ class DeriveExportsTest {
           fhir/error/1.ndjson ~ {'resourceType':'OperationOutcome','issue':[{'severity':'information'}]} ~ ~ ~ 1:4:0:0
           fhir/manifest.json ~ {'output':[{'type':'Encounter','count':1},{'type':'Encounter','count':1}]} ~ lists 2 Encounter resources, but the files have 1 ~ ~
           fhir/manifest.json ~ {'output':[{'type':'Encounter','count':1},{'type':'Patient'}]} ~ ~ ~ 1:4:0:0
+          fhir/manifest.json ~ {'output':[{'type':'Encounter'},{'type':'Encounter'}]} ~ lists 2 files of the type Encounter ~ ~
+          fhir/manifest.json ~ {'error':[{'type':'OperationOutcome'}]} ~ lists 1 files of the type OperationOutcome ~ ~
+          fhir/manifest.json ~ {'deleted':[{'type':'Bundle'}]} ~ lists 1 files of the type Bundle ~ ~
+          fhir/log.ndjson ~ {'eventId':'download_request','eventDetail':{'fileUrl':'x'}} ~ no download_complete ~ ~
           fhir/Encounter.2.ndjson.part ~ {} ~ it would omit this one ~ ~
           fhir/all.ndjson ~ {'resourceType':'Bundle','entry':[{'resource':{}}]} ~ a Bundle of deletions ~ ~
           fhir/Condition.ndjson ~ {'resourceType':'Condition','subject':{'reference':'Patient/a'},'encounter':{'reference':'Encounter/2'}} ~ it lacks 1 visits ~ --allow-absent-references ~ 1:4:0:0
@@ -252,14 +269,87 @@ class DeriveExportsTest {
     addCondition("c", "Encounter/1", "I10");
     addCondition("d", "Encounter/2", "I11");
     for (String name : List.of("Encounter/2", "Patient/b", "Condition/c")) {
-      appendText(
-          "fhir/deleted/1.ndjson",
-          "{'resourceType':'Bundle','type':'transaction','entry':[{'request':{'method':'DELETE','url':'"
-              + name
-              + "'}}]}\n");
+      addDeletion(name);
     }
     assertDerivation("fhir", null, null, "1:4:0:0");
     assertThat(readColumns("diagnoses")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'extension':[{'url':'urn:discharge-note','valueString':'Mrs Doe'}]",
+        "'hospitalization':{'dischargeDisposition':{'text':'Mrs Doe'}}",
+        "'priority':{'text':'Mrs Doe'}"
+      })
+  void refusesFreeTextWithoutQuotingIt(String fields) throws IOException {
+    addEncounter("2", INPATIENT + "," + READMISSION + "," + fields);
+    assertThat(deriveStays("fhir", null).err())
+        .contains("cannot classify")
+        .doesNotContainIgnoringCase("Mrs Doe");
+  }
+
+  @Test
+  void reportsADeclarationThatHasNoEffect() throws IOException {
+    addEncounter(
+        "2",
+        INPATIENT
+            + ","
+            + READMISSION
+            + ",'hospitalization':{'dischargeDisposition':{'coding':[{'system':'http://www.nubc.org/x','code':'62'}]}}");
+    assertThat(deriveStays("fhir", "--discharge=62=transfer").err())
+        .contains("add --discharge 'nubc|62=MEANING'");
+    assertThat(deriveStays("fhir", "--sex=x=male --sex=X=female").err())
+        .contains("the code x has two meanings");
+    assertThat(deriveStays("omop", "--priority=1=elective").err()).contains("need the format fhir");
+    assertThat(deriveStays("fhir", "--visit=x=other").out()).contains("--visit x matched no code");
+  }
+
+  @Test
+  void writesNoRowForAWardOfAnEncounterInProgress() throws IOException {
+    addEncounter(
+        "2", "'status':'in-progress','class':{'code':'IMP'},'period':{'start':'2024-01-12'}");
+    addEncounter("ward", INPATIENT + "," + READMISSION);
+    assertDerivation("fhir", null, null, "1:4:1:0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takesAWardOfAVoidEncounterForAnInvalidValue(boolean isDeleted) throws IOException {
+    if (isDeleted) {
+      addDeletion("Encounter/2");
+    } else {
+      addEncounter("2", "'status':'entered-in-error'");
+    }
+    addEncounter("ward", INPATIENT + "," + READMISSION + ",'partOf':{'reference':'Encounter/2'}");
+    assertDerivation("fhir", "patient a: partOf of the visit ward", null, null);
+  }
+
+  @Test
+  void keepsTheVisitsOfAMergedPatientWhoIsDeleted() throws IOException {
+    appendText(
+        "fhir/Patient.ndjson",
+        "{'resourceType':'Patient','id':'b','link':[{'type':'replaced-by','other':{'reference':'Patient/a'}}]}");
+    addEncounter("2", "b", INPATIENT + "," + READMISSION);
+    addDeletion("Patient/b");
+    assertDerivation("fhir", null, null, "1:4:1:0 2:7:0:0");
+  }
+
+  @Test
+  void countsTheCopyOfAFileOnlyForAnotherManifest() throws IOException {
+    String manifest = "{'output':[{'type':'Encounter','count':1}]}";
+    String encounters = Files.readString(directory.resolve("fhir/Encounter.ndjson"));
+    for (String prefix : List.of("fhir/a/", "fhir/b/")) {
+      appendText(prefix + "manifest.json", manifest);
+      appendText(prefix + "Encounter.ndjson", encounters);
+    }
+    Files.move(
+        directory.resolve("fhir/Encounter.ndjson"), directory.resolve("fhir/a/Encounter.2.ndjson"));
+    assertDerivation("fhir", null, null, "1:4:0:0");
+
+    Files.delete(directory.resolve("stays.csv"));
+    appendText("fhir/a/manifest.json", manifest);
+    assertDerivation("fhir", "lists 3 Encounter resources, but the files have 2", null, null);
   }
 
   @Test
@@ -381,6 +471,14 @@ class DeriveExportsTest {
         "fhir/Encounter.ndjson",
         "{'resourceType':'Encounter','id':'%s','subject':{'reference':'Patient/%s'},%s}\n"
             .formatted(id, patient, fields));
+  }
+
+  private void addDeletion(String name) throws IOException {
+    appendText(
+        "fhir/deleted/1.ndjson",
+        "{'resourceType':'Bundle','type':'transaction','entry':[{'request':{'method':'DELETE','url':'"
+            + name
+            + "'}}]}\n");
   }
 
   private void addCondition(String id, String encounter, String code) throws IOException {

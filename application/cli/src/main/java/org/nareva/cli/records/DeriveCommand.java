@@ -10,7 +10,6 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -90,32 +89,32 @@ final class DeriveCommand implements Callable<Integer> {
       paramLabel = "CODE=MEANING",
       description =
           "What a visit concept or an encounter class means: inpatient, emergency or other.")
-  Map<String, String> visitCodes = new HashMap<>();
+  List<String> visitCodes = new ArrayList<>();
 
   @Option(
       names = "--discharge",
       paramLabel = "CODE=MEANING",
       description =
           "What a discharge code means: died, against-advice, transfer, not-ended, other or unstated.")
-  Map<String, String> dischargeCodes = new HashMap<>();
+  List<String> dischargeCodes = new ArrayList<>();
 
   @Option(
       names = "--sex",
       paramLabel = "CODE=MEANING",
       description = "What a gender code means: male, female or unknown.")
-  Map<String, String> sexCodes = new HashMap<>();
+  List<String> sexCodes = new ArrayList<>();
 
   @Option(
       names = "--status",
       paramLabel = "CODE=MEANING",
       description = "What a FHIR status means: valid, open or void.")
-  Map<String, String> statusCodes = new HashMap<>();
+  List<String> statusCodes = new ArrayList<>();
 
   @Option(
       names = "--priority",
       paramLabel = "CODE=MEANING",
       description = "What a code of FHIR's Encounter.priority means: elective or other.")
-  Map<String, String> priorityCodes = new HashMap<>();
+  List<String> priorityCodes = new ArrayList<>();
 
   @Option(
       names = "--time-zone",
@@ -160,6 +159,9 @@ final class DeriveCommand implements Callable<Integer> {
   }
 
   private Recipe createRecipe() {
+    if (format == Format.OMOP && !(statusCodes.isEmpty() && priorityCodes.isEmpty())) {
+      throw new IllegalArgumentException("--status and --priority need the format fhir");
+    }
     var options =
         new RecipeOptions(
             electiveValues,

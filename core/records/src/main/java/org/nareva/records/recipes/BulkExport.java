@@ -12,11 +12,9 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.nareva.records.GzipInput;
@@ -87,13 +85,12 @@ final class BulkExport {
 
   /** Passes on the resources, in the same order in every call. */
   void readResources(ResourceHandler handler) throws IOException {
-    Map<String, Long> countsByType = new HashMap<>();
-    Map<String, Long> manifestCountsByType = new HashMap<>();
+    var inventory = new ExportInventory(files.stream().filter(BulkExport::isManifest).toList());
     for (Path file : files) {
       if (isResourceFile(file)) {
-        readResourceFile(file, countsByType, handler);
-      } else if (getLowerCaseName(file).equals("manifest.json")) {
-        readValues(file, (manifest, _) -> addManifestCounts(manifest, manifestCountsByType));
+        readResourceFile(file, inventory, handler);
+      } else if (isManifest(file)) {
+        readValues(file, (manifest, _) -> inventory.addManifest(manifest));
       } else if (UNREAD_FILE.matcher(getLowerCaseName(file)).matches()) {
         throw new InvalidRecordsException(
             file,
@@ -102,15 +99,9 @@ final class BulkExport {
       }
     }
     for (String type : TYPES) {
-      long count = countsByType.getOrDefault(type, 0L);
-      long manifestCount = manifestCountsByType.getOrDefault(type, 0L);
-      if (count < manifestCount) {
-        throw new InvalidRecordsException(
-            directory,
-            "the export is incomplete: manifest.json lists %d %s resources, but the files have %d"
-                .formatted(manifestCount, type, count));
-      }
-      if (count == 0 && files.stream().noneMatch(file -> isFileOfType(file, type))) {
+      inventory.requireListedFiles(directory, type);
+      if (inventory.countResources(type) == 0
+          && files.stream().noneMatch(file -> isFileOfType(file, type))) {
         throw new InvalidRecordsException(
             directory,
             ("the export is incomplete: it has no %1$s resource;"
@@ -118,18 +109,20 @@ final class BulkExport {
                 .formatted(type));
       }
     }
+    inventory.requireListedFiles(directory, "OperationOutcome");
+    inventory.requireListedFiles(directory, "Bundle");
   }
 
   private static void readResourceFile(
-      Path file, Map<String, Long> countsByType, ResourceHandler handler) throws IOException {
+      Path file, ExportInventory inventory, ResourceHandler handler) throws IOException {
     String source = file.toString();
     Set<String> failedUrls = new HashSet<>();
     readValues(
         file,
         (resource, line) -> {
           String type = getText(resource, "resourceType");
+          inventory.addResource(type, resource);
           if (TYPES.contains(type) || (type.equals("Bundle") && isDeletion(resource))) {
-            countsByType.merge(type, 1L, Long::sum);
             handler.handleResource(type, resource, source, line);
           } else if (type.isEmpty() && resource.has("eventId")) {
             trackDownload(resource, failedUrls);
@@ -145,10 +138,12 @@ final class BulkExport {
                     + TYPES);
           }
         });
+    inventory.finishFile(file);
     if (!failedUrls.isEmpty()) {
       throw new InvalidRecordsException(
           file,
-          "the export is incomplete: this log has a download_error for %d files; download them again"
+          ("the export is incomplete: this log has no download_complete after the"
+                  + " download_request or download_error for %d files; download them again")
               .formatted(failedUrls.size()));
     }
   }
@@ -172,10 +167,8 @@ final class BulkExport {
     }
   }
 
-  private static void addManifestCounts(JsonNode manifest, Map<String, Long> countsByType) {
-    for (JsonNode output : manifest.path("output")) {
-      countsByType.merge(getText(output, "type"), output.path("count").asLong(0), Long::sum);
-    }
+  private static boolean isManifest(Path file) {
+    return getLowerCaseName(file).equals("manifest.json");
   }
 
   /** {@code event} is a line of the log of SMART's export clients, which may retry a download. */
@@ -183,7 +176,7 @@ final class BulkExport {
     String url = getText(event.path("eventDetail"), "fileUrl");
     switch (getText(event, "eventId")) {
       case "kickoff" -> failedUrls.clear();
-      case "download_error" -> failedUrls.add(url);
+      case "download_request", "download_error" -> failedUrls.add(url);
       case "download_complete" -> failedUrls.remove(url);
       default -> {}
     }

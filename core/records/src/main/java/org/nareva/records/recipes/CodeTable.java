@@ -1,10 +1,14 @@
 package org.nareva.records.recipes;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nareva.records.recipes.RecipeOptions.CodedField;
@@ -20,19 +24,36 @@ final class CodeTable<T extends Enum<T>> {
   private final String element;
   private final List<T> declarableMeanings;
   private final Map<String, T> standardMeanings = new HashMap<>();
-  private final Map<String, T> declaredMeanings = new HashMap<>();
+  private final Map<String, T> declaredMeanings = new TreeMap<>();
+  private final Set<String> matchedDeclarations = new HashSet<>();
+
+  /** By declared CODE, a SYSTEM|CODE of the export that is not declared itself. */
+  private final Map<String, String> qualifiedCodesByDeclaration = new TreeMap<>();
+
+  private final Map<String, String> locationsByUnclassifiedText = new HashMap<>();
   private final Map<String, Long> unclassifiedCounts = new TreeMap<>();
 
-  /**
-   * @param element the column or element, for messages
-   * @param standardCodes by meaning, the codes, separated by white space
-   */
   CodeTable(
       CodedField field,
       String element,
       List<T> declarableMeanings,
       Map<T, String> standardCodes,
       RecipeOptions options) {
+    this(field, element, declarableMeanings, standardCodes, options, UnaryOperator.identity());
+  }
+
+  /**
+   * @param element the column or element, for messages
+   * @param standardCodes by meaning, the codes, separated by white space
+   * @param normalizeCode converts a declared code to the form in which the recipe looks it up
+   */
+  CodeTable(
+      CodedField field,
+      String element,
+      List<T> declarableMeanings,
+      Map<T, String> standardCodes,
+      RecipeOptions options,
+      UnaryOperator<String> normalizeCode) {
     option = "--" + formatName(field);
     this.element = element;
     this.declarableMeanings = declarableMeanings;
@@ -40,10 +61,21 @@ final class CodeTable<T extends Enum<T>> {
         (meaning, codes) ->
             List.of(codes.strip().split("\\s+", -1))
                 .forEach(code -> standardMeanings.put(foldCase(code), meaning)));
-    options
-        .declaredCodes()
-        .getOrDefault(field, Map.of())
-        .forEach((code, meaning) -> declaredMeanings.put(foldCase(code), parseMeaning(meaning)));
+    for (String declaration : options.declarations().getOrDefault(field, List.of())) {
+      // A code can contain the separator, and a meaning cannot.
+      int separatorIndex = declaration.lastIndexOf('=');
+      if (separatorIndex < 0) {
+        throw new IllegalArgumentException(
+            "%s: expected CODE=MEANING, not \"%s\"".formatted(option, declaration));
+      }
+      String code = foldCase(normalizeCode.apply(declaration.substring(0, separatorIndex).strip()));
+      T meaning = parseMeaning(declaration.substring(separatorIndex + 1));
+      T previousMeaning = declaredMeanings.put(code, meaning);
+      if (previousMeaning != null && previousMeaning != meaning) {
+        throw new IllegalArgumentException(
+            "%s: the code %s has two meanings".formatted(option, code));
+      }
+    }
   }
 
   String getElement() {
@@ -51,7 +83,7 @@ final class CodeTable<T extends Enum<T>> {
   }
 
   boolean isDeclared(String code) {
-    return declaredMeanings.containsKey(foldCase(code));
+    return findDeclaredMeaning(code) != null;
   }
 
   @Nullable T findStandardMeaning(String code) {
@@ -59,8 +91,19 @@ final class CodeTable<T extends Enum<T>> {
   }
 
   @Nullable T findMeaning(String code) {
-    String key = foldCase(code);
-    return declaredMeanings.getOrDefault(key, standardMeanings.get(key));
+    T meaning = findDeclaredMeaning(code);
+    return meaning == null ? findStandardMeaning(code) : meaning;
+  }
+
+  /** Like {@link #classifyCode}, but a refusal names {@code location} and never the free text. */
+  T classifyText(String text, String location, T unknown) {
+    T meaning = findMeaning(text);
+    if (meaning == null
+        && !text.isEmpty()
+        && locationsByUnclassifiedText.size() < MAX_REPORTED_CODE_COUNT) {
+      locationsByUnclassifiedText.putIfAbsent(foldCase(text), location);
+    }
+    return meaning == null ? unknown : meaning;
   }
 
   /** Returns {@code unknown} for an empty code, and for an unclassified one, which it counts. */
@@ -75,19 +118,46 @@ final class CodeTable<T extends Enum<T>> {
     return meaning == null ? unknown : meaning;
   }
 
-  /** Returns one sentence if there is an unclassified code, and otherwise none. */
+  /** Lists the unclassified codes and texts, and the declarations that lack a code's system. */
   List<String> listProblems() {
-    if (unclassifiedCounts.isEmpty()) {
-      return List.of();
+    List<String> problems = new ArrayList<>();
+    if (!unclassifiedCounts.isEmpty()) {
+      problems.add(
+          "%s has codes that the recipe cannot classify: %s; %s"
+              .formatted(
+                  element,
+                  unclassifiedCounts.entrySet().stream()
+                      .map(entry -> "%s (%d times)".formatted(entry.getKey(), entry.getValue()))
+                      .collect(Collectors.joining(", ")),
+                  describeDeclarations(List.copyOf(unclassifiedCounts.keySet()))));
     }
-    return List.of(
-        "%s has codes that the recipe cannot classify: %s; %s"
-            .formatted(
-                element,
-                unclassifiedCounts.entrySet().stream()
-                    .map(entry -> "%s (%d times)".formatted(entry.getKey(), entry.getValue()))
-                    .collect(Collectors.joining(", ")),
-                describeDeclarations(List.copyOf(unclassifiedCounts.keySet()))));
+    if (!locationsByUnclassifiedText.isEmpty()) {
+      problems.add(
+          "%s has texts without a code that the recipe cannot classify, in %s; for each text, %s"
+              .formatted(
+                  element,
+                  locationsByUnclassifiedText.values().stream()
+                      .sorted()
+                      .collect(Collectors.joining(", ")),
+                  describeDeclarations(List.of("TEXT"))));
+    }
+    qualifiedCodesByDeclaration.forEach(
+        (code, qualifiedCode) -> {
+          if (!matchedDeclarations.contains(code)) {
+            problems.add(
+                "%s %s matches no code, since the export has it with a system; %s"
+                    .formatted(option, code, describeDeclarations(List.of(qualifiedCode))));
+          }
+        });
+    return problems;
+  }
+
+  /** These are no error, since a rare code is absent from most exports. */
+  List<String> describeUnmatchedDeclarations() {
+    return declaredMeanings.keySet().stream()
+        .filter(code -> !matchedDeclarations.contains(code))
+        .map(code -> "%s %s matched no code of the export.".formatted(option, code))
+        .toList();
   }
 
   String describeDeclarations(List<String> codes) {
@@ -97,6 +167,21 @@ final class CodeTable<T extends Enum<T>> {
                 .map(code -> option + " " + quoteForShell(code + "=MEANING"))
                 .collect(Collectors.joining(" ")),
             formatMeanings());
+  }
+
+  private @Nullable T findDeclaredMeaning(String code) {
+    if (declaredMeanings.isEmpty()) {
+      return null;
+    }
+    String key = foldCase(code);
+    T meaning = declaredMeanings.get(key);
+    String unqualifiedKey = key.substring(key.lastIndexOf('|') + 1);
+    if (meaning != null) {
+      matchedDeclarations.add(key);
+    } else if (declaredMeanings.containsKey(unqualifiedKey)) {
+      qualifiedCodesByDeclaration.putIfAbsent(unqualifiedKey, code);
+    }
+    return meaning;
   }
 
   private T parseMeaning(String text) {

@@ -19,6 +19,9 @@ final class Dates {
   private static final Pattern YEAR_OR_MONTH = Pattern.compile("(\\d{4})(?:-(0[1-9]|1[0-2]))?");
   private static final Pattern YEAR = Pattern.compile("\\d{4}(?:-.*)?");
 
+  /** From this day on, a date of death is a placeholder, such as 2099-12-31 or 9999-12-31. */
+  private static final long FIRST_PLACEHOLDER_DAY = LocalDate.of(2099, 1, 1).toEpochDay();
+
   private final @Nullable ZoneId timeZone;
 
   /** A field with a time in UTC other than midnight, if there is no {@code timeZone}. */
@@ -56,6 +59,15 @@ final class Dates {
     if (text.isEmpty()) {
       return Death.UNDATED;
     }
+    Death death = parseDeathDate(text, field);
+    if (death.earliestDay() >= FIRST_PLACEHOLDER_DAY) {
+      throw new InvalidFactException(
+          field + " is a placeholder, which does not say whether the patient died");
+    }
+    return death;
+  }
+
+  private Death parseDeathDate(String text, String field) throws InvalidFactException {
     Matcher matcher = YEAR_OR_MONTH.matcher(text);
     if (!matcher.matches()) {
       return Death.createOnDay(parseDay(text, field));

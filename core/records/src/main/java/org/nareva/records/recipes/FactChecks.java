@@ -15,16 +15,25 @@ final class FactChecks {
   /** Also keeps only the invalid patients who could have had a row. */
   private static final String CONTRADICTIONS =
       """
-      INSERT INTO invalid SELECT patient, 'OTHER', 'two visits of a patient have one id and different values'
+      INSERT INTO invalid SELECT patient, 'OTHER', 'patient ' || patient || ': two visits of a patient have one id and different values: ' || id
         FROM visit GROUP BY patient, id
         HAVING count(*) > 1 AND count(DISTINCT start_day || ' ' || ifnull(end_day, '') || discharge || is_elective) > 1;
-      INSERT INTO invalid SELECT patient, 'OTHER', 'two persons have one id and a different year of birth or sex'
+      INSERT INTO invalid SELECT patient, 'OTHER', 'patient ' || patient || ': two persons have one id and a different year of birth or sex'
         FROM person GROUP BY patient HAVING count(DISTINCT birth_year) > 1 OR count(DISTINCT nullif(sex, '')) > 1;
-      INSERT INTO invalid SELECT patient, 'DEATH', 'the date of a death is over a year before the first admission'
+      INSERT INTO invalid SELECT patient, 'DEATH', 'patient ' || patient || ': the date of a death is over a year before the first admission'
         FROM death WHERE latest_day + 365 < (SELECT min(start_day) FROM visit WHERE patient = death.patient);
+      INSERT INTO invalid SELECT patient, 'OTHER', 'patient ' || patient || ': partOf of the visit ' || id || ' names a void or deleted one'
+        FROM visit WHERE parent <> '' AND parent IN void_visit;
       CREATE TABLE inpatient AS
         SELECT patient FROM visit UNION SELECT patient FROM invalid WHERE kind = 'INPATIENT_VISIT';
       DELETE FROM invalid WHERE patient NOT IN inpatient;
+      """;
+
+  private static final String DECEASED =
+      """
+      (SELECT patient FROM death WHERE patient IN inpatient
+        UNION SELECT patient FROM visit WHERE discharge = 'DIED'
+        UNION SELECT patient FROM invalid WHERE kind = 'DEATH')
       """;
 
   private static final int MAX_REPORTED_ERROR_COUNT = 20;
@@ -43,7 +52,7 @@ final class FactChecks {
   void skipPatientsWithAbsentReplacement() throws IOException {
     database.executeScript(
         """
-        INSERT INTO invalid SELECT patient, 'OTHER', 'Patient.link names a replacement that is not in the export'
+        INSERT INTO invalid SELECT patient, 'OTHER', 'patient ' || patient || ': Patient.link names a replacement that is not in the export'
           FROM alias WHERE target NOT IN (SELECT patient FROM person) AND target NOT IN (SELECT patient FROM visit)
         """);
   }
@@ -113,7 +122,8 @@ final class FactChecks {
     database.executeScript(CONTRADICTIONS);
     List<String> causes =
         database.executeQuery(
-            "SELECT DISTINCT message FROM invalid LIMIT " + MAX_REPORTED_ERROR_COUNT,
+            "SELECT DISTINCT message FROM invalid ORDER BY patient NOT IN %s, rowid LIMIT %d"
+                .formatted(DECEASED, MAX_REPORTED_ERROR_COUNT),
             rows -> {
               List<String> texts = new ArrayList<>();
               while (rows.next()) {
@@ -127,15 +137,9 @@ final class FactChecks {
       return List.of();
     }
     requireFewInvalid("patients", invalidCount, countPatients("inpatient"));
-    String deceased =
-        """
-        (SELECT patient FROM death WHERE patient IN inpatient
-          UNION SELECT patient FROM visit WHERE discharge = 'DIED'
-          UNION SELECT patient FROM invalid WHERE kind = 'DEATH')
-        """;
-    long deceasedCount = countPatients(deceased);
+    long deceasedCount = countPatients(DECEASED);
     requireFewInvalid(
-        "deceased patients", countPatients("invalid WHERE patient IN " + deceased), deceasedCount);
+        "deceased patients", countPatients("invalid WHERE patient IN " + DECEASED), deceasedCount);
     return List.of("Skipped %d patients with an invalid value.".formatted(invalidCount));
   }
 

@@ -43,6 +43,8 @@ final class FactStore implements Closeable {
       CREATE TABLE deleted (patient TEXT);
       CREATE TABLE death (patient TEXT, earliest_day INT, latest_day INT);
       CREATE TABLE alias (patient TEXT, target TEXT);
+      CREATE TABLE outdated_alias (patient TEXT, target TEXT);
+      CREATE TABLE void_visit (id TEXT);
       CREATE TABLE invalid (patient TEXT, kind TEXT, message TEXT);
       CREATE TABLE emergency (patient TEXT, start_day INT, end_day INT);
       CREATE TABLE visit (patient TEXT, id TEXT, parent TEXT, start_day INT, end_day INT, is_elective INT, discharge TEXT);
@@ -118,6 +120,16 @@ final class FactStore implements Closeable {
     insertRow("alias", patient, target);
   }
 
+  /** States an alias of an outdated version, which applies only if {@code patient} is deleted. */
+  void addOutdatedAlias(String patient, String target) throws IOException {
+    insertRow("outdated_alias", patient, target);
+  }
+
+  /** States that the visit is deleted, or did not happen. */
+  void addVoidVisit(String id) throws IOException {
+    insertRow("void_visit", id);
+  }
+
   void addEmergency(String patient, int startDay, int endDay) throws IOException {
     insertRow("emergency", patient, startDay, endDay);
   }
@@ -177,7 +189,9 @@ final class FactStore implements Closeable {
   /** Deletes every fact. */
   void clearFacts() throws IOException {
     for (List<String> tables :
-        List.of(MERGED_TABLES, List.of("person", "deleted", "alias", "visit_id"))) {
+        List.of(
+            MERGED_TABLES,
+            List.of("person", "deleted", "alias", "outdated_alias", "visit_id", "void_visit"))) {
       for (String table : tables) {
         database.executeScript("DELETE FROM " + table);
       }
@@ -197,6 +211,8 @@ final class FactStore implements Closeable {
    */
   List<String> visitPatients(boolean allowsAbsentReferences, Consumer<Patient> consumer)
       throws IOException {
+    database.executeScript(
+        "INSERT INTO alias SELECT * FROM outdated_alias WHERE patient IN deleted");
     checks.skipPatientsWithAbsentReplacement();
     resolveAliases();
     for (String table : MERGED_TABLES) {

@@ -55,7 +55,16 @@ final class FhirCodes {
   private static final Pattern UNINFORMATIVE_SYSTEM =
       Pattern.compile(".*(?:data-absent-reason|NullFlavor|/EntlassungsgrundDritteStelle)");
 
+  /** Such an extension may state the disposition, or something else, such as a plan or a note. */
   private static final Pattern DISCHARGE_EXTENSION = Pattern.compile("(?i)discharge|entlass");
+
+  /** The German and the British extension, which state the disposition. */
+  private static final Pattern DISPOSITION_EXTENSION =
+      Pattern.compile(".*(?:/Entlassungsgrund|[-/:]DischargeMethod(?:-1)?)");
+
+  /** Any kind of facility, which another code of the same concept can specify. */
+  private static final String OTHER_FACILITY = "other-hcf";
+
   private static final String NO_INFORMATION = "no-information";
 
   final CodeTable<VisitKind> classes;
@@ -64,6 +73,7 @@ final class FhirCodes {
   private final CodeTable<Status> statuses;
   private final CodeTable<Priority> priorities;
   private final RecipeOptions options;
+  private boolean hasUndeclaredExtension;
 
   FhirCodes(RecipeOptions options) {
     this.options = options;
@@ -91,7 +101,7 @@ final class FhirCodes {
                 Discharge.AGAINST_ADVICE,
                 "aadvice" + qualifyCodes("nubc", "07") + qualifyCodes("dkgev", "04 15"),
                 Discharge.TRANSFER,
-                "other-hcf"
+                OTHER_FACILITY
                     + qualifyCodes("nubc", "02 66 82 94")
                     + qualifyCodes("dkgev", "06 08 12 16 18 29"),
                 Discharge.NOT_ENDED,
@@ -103,7 +113,8 @@ final class FhirCodes {
                     + qualifyCodes("dkgev", "01 02 03 09 10 11 13 14 28"),
                 Discharge.UNSTATED,
                 NO_INFORMATION),
-            options);
+            options,
+            FhirCodes::normalizeDeclaredCode);
     sexes =
         new CodeTable<>(
             CodedField.SEX,
@@ -131,12 +142,23 @@ final class FhirCodes {
             "Encounter.priority",
             List.of(Priority.values()),
             Map.of(Priority.ELECTIVE, "EL", Priority.OTHER, "A EM R S UR " + NO_INFORMATION),
-            options);
+            options,
+            FhirCodes::normalizeDeclaredCode);
   }
 
   List<String> listProblems() {
-    return Stream.of(discharges, sexes, statuses, priorities)
-        .flatMap(table -> table.listProblems().stream())
+    List<String> problems = new ArrayList<>(discharges.listProblems());
+    if (hasUndeclaredExtension) {
+      problems.add(
+          "For the URL of an extension, the meaning unstated ignores it; the code URL|VALUE stands for one of its values");
+    }
+    Stream.of(sexes, statuses, priorities).forEach(table -> problems.addAll(table.listProblems()));
+    return problems;
+  }
+
+  List<String> describeUnmatchedDeclarations() {
+    return Stream.of(classes, discharges, sexes, statuses, priorities)
+        .flatMap(table -> table.describeUnmatchedDeclarations().stream())
         .toList();
   }
 
@@ -151,17 +173,32 @@ final class FhirCodes {
   }
 
   boolean isElective(JsonNode encounter) {
-    List<String> codes = FhirJson.listCodes(encounter.path("priority"));
-    if (codes.contains("EL")
-        || Stream.concat(codes.stream(), FhirJson.listCodes(encounter.path("type")).stream())
-            .anyMatch(options::isElectiveValue)) {
+    JsonNode priority = encounter.path("priority");
+    List<String> codes = FhirJson.listCodes(priority);
+    List<String> qualifiedCodes = listQualifiedCodes(priority);
+    List<String> declaredCodes = qualifiedCodes.stream().filter(priorities::isDeclared).toList();
+    if (Stream.concat(codes.stream(), FhirJson.listCodes(encounter.path("type")).stream())
+        .anyMatch(options::isElectiveValue)) {
       return true;
     }
-    String code = selectCode(priorities, listQualifiedCodes(encounter.path("priority")));
+    if (!declaredCodes.isEmpty()) {
+      return declaredCodes.stream()
+          .anyMatch(code -> priorities.findMeaning(code) == Priority.ELECTIVE);
+    }
+    if (codes.contains("EL")) {
+      return true;
+    }
+    String code =
+        qualifiedCodes.isEmpty()
+            ? getText(priority, "text")
+            : selectCode(priorities, qualifiedCodes);
     // With --elective, the hospital has said which of its own codes are planned.
-    return (options.electiveValues().isEmpty()
-            ? priorities.classifyCode(code, Priority.OTHER)
-            : priorities.findMeaning(code))
+    if (!options.electiveValues().isEmpty()) {
+      return priorities.findMeaning(code) == Priority.ELECTIVE;
+    }
+    return (qualifiedCodes.isEmpty()
+            ? priorities.classifyText(code, getName(encounter), Priority.OTHER)
+            : priorities.classifyCode(code, Priority.OTHER))
         == Priority.ELECTIVE;
   }
 
@@ -171,51 +208,118 @@ final class FhirCodes {
       return Discharge.UNSTATED;
     }
     JsonNode disposition = hospitalization.path("dischargeDisposition");
-    List<List<String>> concepts = new ArrayList<>();
-    disposition.path("extension").forEach(extension -> collectConcepts(extension, concepts));
+    String name = getName(encounter);
+    List<Discharge> meanings = new ArrayList<>();
+    disposition
+        .path("extension")
+        .forEach(extension -> collectDispositions(extension, name, meanings));
+    // An unclassified text only describes the code, if the concept's own extension has one.
+    if (disposition.has("coding")
+        || discharges.findMeaning(getText(disposition, "text")) != null
+        || selectDischarge(meanings) == Discharge.UNSTATED) {
+      meanings.add(classifyDisposition(disposition, name));
+    }
     for (JsonNode parent : List.of(encounter, hospitalization)) {
       for (JsonNode extension : parent.path("extension")) {
-        if (DISCHARGE_EXTENSION.matcher(getText(extension, "url")).find()) {
-          collectConcepts(extension, concepts);
+        String url = getText(extension, "url");
+        boolean isDeclared = discharges.isDeclared(url);
+        if (!isDeclared && DISPOSITION_EXTENSION.matcher(url).matches()) {
+          collectDispositions(extension, name, meanings);
+        } else if (isDeclared || DISCHARGE_EXTENSION.matcher(url).find()) {
+          collectLocalMeanings(extension, url, meanings);
         }
       }
     }
-    if (concepts.isEmpty() || disposition.has("coding")) {
-      concepts.add(listQualifiedCodes(disposition));
-    }
-    return concepts.stream()
-        .flatMap(this::classifyDischargeCodes)
-        .max(Comparator.comparingInt(DISCHARGE_PRECEDENCE::indexOf))
-        .orElse(Discharge.UNSTATED);
+    return selectDischarge(meanings);
   }
 
-  private Stream<Discharge> classifyDischargeCodes(List<String> codes) {
-    return Stream.concat(
-        Stream.of(discharges.classifyCode(selectCode(discharges, codes), Discharge.UNSTATED)),
-        codes.stream().map(discharges::findMeaning).filter(Objects::nonNull));
-  }
-
-  /** The codes of one concept translate each other, so one that has a definite meaning suffices. */
-  private static String selectCode(CodeTable<?> table, List<String> codes) {
-    List<String> definiteCodes =
-        codes.stream().filter(code -> !code.equals("oth") && !code.equals(NO_INFORMATION)).toList();
-    return definiteCodes.stream()
-        .filter(code -> table.findMeaning(code) != null)
-        .findFirst()
-        .orElse(definiteCodes.isEmpty() ? "" : definiteCodes.getFirst());
-  }
-
-  private static void collectConcepts(JsonNode extension, List<List<String>> concepts) {
-    extension.path("extension").forEach(child -> collectConcepts(child, concepts));
-    concepts.add(listQualifiedCodes(extension.path("valueCodeableConcept")));
+  /** Adds the meanings of an extension whose values are dispositions. */
+  private void collectDispositions(JsonNode extension, String name, List<Discharge> meanings) {
+    extension.path("extension").forEach(child -> collectDispositions(child, name, meanings));
+    meanings.add(classifyDisposition(extension.path("valueCodeableConcept"), name));
     JsonNode coding = extension.path("valueCoding");
-    concepts.add(List.of(qualifyCode(getText(coding, "system"), getText(coding, "code"))));
-    for (String field : List.of("valueCode", "valueString", "valueInteger")) {
-      concepts.add(List.of(qualifyCode(getText(extension, "url"), getText(extension, field))));
+    String url = getText(extension, "url");
+    for (String code :
+        List.of(
+            qualifyCode(getText(coding, "system"), getText(coding, "code")),
+            qualifyCode(url, getText(extension, "valueCode")),
+            qualifyCode(url, getText(extension, "valueInteger")))) {
+      meanings.add(discharges.classifyCode(code, Discharge.UNSTATED));
+    }
+    meanings.add(
+        discharges.classifyText(getText(extension, "valueString"), name, Discharge.UNSTATED));
+  }
+
+  /**
+   * Adds the meanings of a local extension, in which even a standard code may be no disposition. A
+   * value has the meaning that is declared for URL|VALUE, or else for {@code url}.
+   */
+  private void collectLocalMeanings(JsonNode extension, String url, List<Discharge> meanings) {
+    extension.path("extension").forEach(child -> collectLocalMeanings(child, url, meanings));
+    JsonNode concept = extension.path("valueCodeableConcept");
+    List<String> values = new ArrayList<>(FhirJson.listCodes(concept));
+    values.add(getText(concept, "text"));
+    values.add(getText(extension.path("valueCoding"), "code"));
+    Stream.of("valueCode", "valueString", "valueInteger")
+        .forEach(field -> values.add(getText(extension, field)));
+    values.removeIf(String::isEmpty);
+    List<Discharge> declaredMeanings =
+        values.stream()
+            .map(value -> discharges.findMeaning(url + "|" + value))
+            .filter(Objects::nonNull)
+            .toList();
+    meanings.addAll(declaredMeanings);
+    if (declaredMeanings.isEmpty() && !values.isEmpty()) {
+      meanings.add(discharges.classifyCode(url, Discharge.UNSTATED));
+      hasUndeclaredExtension |= !discharges.isDeclared(url);
     }
   }
 
   /** The text stands for a concept that has no code. */
+  private Discharge classifyDisposition(JsonNode concept, String name) {
+    List<String> codes = listQualifiedCodes(concept);
+    if (codes.isEmpty()) {
+      return discharges.classifyText(getText(concept, "text"), name, Discharge.UNSTATED);
+    }
+    if (codes.contains(OTHER_FACILITY)
+        && !discharges.isDeclared(OTHER_FACILITY)
+        && codes.stream()
+            .anyMatch(
+                code -> isDefinite(code) && discharges.findMeaning(code) == Discharge.OTHER)) {
+      codes.remove(OTHER_FACILITY);
+    }
+    List<Discharge> meanings = new ArrayList<>();
+    meanings.add(discharges.classifyCode(selectCode(discharges, codes), Discharge.UNSTATED));
+    codes.stream().map(discharges::findMeaning).filter(Objects::nonNull).forEach(meanings::add);
+    return selectDischarge(meanings);
+  }
+
+  private static Discharge selectDischarge(List<Discharge> meanings) {
+    return meanings.stream()
+        .max(Comparator.comparingInt(DISCHARGE_PRECEDENCE::indexOf))
+        .orElse(Discharge.UNSTATED);
+  }
+
+  /**
+   * The codes of one concept translate each other, so one that has a definite meaning suffices. A
+   * declared one precedes the others.
+   */
+  private static String selectCode(CodeTable<?> table, List<String> codes) {
+    List<String> definiteCodes = codes.stream().filter(FhirCodes::isDefinite).toList();
+    return definiteCodes.stream()
+        .filter(code -> table.findMeaning(code) != null)
+        .min(Comparator.comparing(code -> !table.isDeclared(code)))
+        .orElse(definiteCodes.isEmpty() ? "" : definiteCodes.getFirst());
+  }
+
+  private static boolean isDefinite(String code) {
+    return !code.equals("oth") && !code.equals(NO_INFORMATION);
+  }
+
+  private static String getName(JsonNode encounter) {
+    return "Encounter/" + getText(encounter, "id");
+  }
+
   private static List<String> listQualifiedCodes(JsonNode concept) {
     List<String> codes = new ArrayList<>();
     for (JsonNode coding : concept.path("coding")) {
@@ -223,7 +327,14 @@ final class FhirCodes {
       codes.add(code.isEmpty() ? getText(coding, "display") : code);
     }
     codes.removeIf(String::isEmpty);
-    return codes.isEmpty() ? List.of(getText(concept, "text")) : codes;
+    return codes;
+  }
+
+  private static String normalizeDeclaredCode(String code) {
+    int separatorIndex = code.indexOf('|');
+    return separatorIndex < 0
+        ? code
+        : qualifyCode(code.substring(0, separatorIndex), code.substring(separatorIndex + 1));
   }
 
   /** Returns SYSTEM|CODE, with a short name for a system that the recipe knows. */

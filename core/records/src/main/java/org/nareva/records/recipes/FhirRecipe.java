@@ -13,6 +13,7 @@ import org.nareva.records.InvalidRecordsException;
 import org.nareva.records.recipes.FactStore.CodeKind;
 import org.nareva.records.recipes.FactStore.FactKind;
 import org.nareva.records.recipes.FhirCodes.Status;
+import org.nareva.records.recipes.Visit.Discharge;
 import org.nareva.records.recipes.VisitCollector.SourceVisit;
 import tools.jackson.databind.JsonNode;
 
@@ -49,6 +50,7 @@ public final class FhirRecipe extends Recipe {
     }
     requireNoProblems(Stream.of(pass.visits.listProblems(), pass.codes.listProblems()));
     lines.addAll(pass.visits.describeCounts());
+    lines.addAll(pass.codes.describeUnmatchedDeclarations());
     lines.addAll(
         FactChecks.checkAbsentReferences(
             getName(),
@@ -85,10 +87,15 @@ public final class FhirRecipe extends Recipe {
         return;
       }
       int index = nextIndex++;
+      String id = getText(resource, "id");
       if (staleIndices.get(index)) {
+        if (type.equals("Patient")) {
+          for (String target : listLinkedPatients(resource, "replaced-by")) {
+            store.addOutdatedAlias(id, target);
+          }
+        }
         return;
       }
-      String id = getText(resource, "id");
       String name = type + "/" + id;
       switch (type) {
         case "Patient" -> addPatient(id, resource, source, line);
@@ -113,6 +120,9 @@ public final class FhirRecipe extends Recipe {
         String id = name.substring(name.indexOf('/') + 1);
         if (name.startsWith("Encounter/")) {
           store.addVisitId(id);
+          if (!staleIndices.get(index)) {
+            store.addVoidVisit(id);
+          }
         } else if (name.startsWith("Patient/") && !staleIndices.get(index)) {
           store.addDeletedPerson(id);
         }
@@ -125,13 +135,11 @@ public final class FhirRecipe extends Recipe {
 
     private void addPatient(String patient, JsonNode resource, String source, long line)
         throws IOException {
-      for (JsonNode link : resource.path("link")) {
-        String other = FhirJson.parsePatientId(link.path("other"));
-        switch (other.isEmpty() ? "" : getText(link, "type")) {
-          case "replaced-by" -> store.addAlias(patient, other);
-          case "replaces" -> store.addAlias(other, patient);
-          default -> {}
-        }
+      for (String target : listLinkedPatients(resource, "replaced-by")) {
+        store.addAlias(patient, target);
+      }
+      for (String duplicate : listLinkedPatients(resource, "replaces")) {
+        store.addAlias(duplicate, patient);
       }
       try {
         store.addPerson(
@@ -167,6 +175,7 @@ public final class FhirRecipe extends Recipe {
       store.addVisitId(id);
       Status status = codes.classifyStatus(resource);
       if (status == Status.VOID) {
+        store.addVoidVisit(id);
         return;
       }
       String code = getText(encounterClass, encounterClass.has("code") ? "code" : "display");
@@ -177,6 +186,7 @@ public final class FhirRecipe extends Recipe {
         throw new InvalidRecordsException(source, line, "subject.reference is not Patient/ID");
       }
       JsonNode period = resource.path("period");
+      Discharge discharge = codes.classifyDischarge(resource);
       visits.addVisit(
           new SourceVisit(
               patient,
@@ -186,7 +196,9 @@ public final class FhirRecipe extends Recipe {
               getText(period, "start"),
               status == Status.OPEN ? "" : getText(period, "end"),
               () -> codes.isElective(resource),
-              codes.classifyDischarge(resource)),
+              status == Status.OPEN && discharge != Discharge.DIED
+                  ? Discharge.NOT_ENDED
+                  : discharge),
           source,
           line);
       if (isInpatient) {
@@ -222,6 +234,16 @@ public final class FhirRecipe extends Recipe {
       for (String code : resourceCodes.isEmpty() ? List.of("") : resourceCodes) {
         store.addCode(patient, visit, kind, code, name);
       }
+    }
+
+    private static List<String> listLinkedPatients(JsonNode patient, String linkType) {
+      return patient
+          .path("link")
+          .valueStream()
+          .filter(link -> getText(link, "type").equals(linkType))
+          .map(link -> FhirJson.parsePatientId(link.path("other")))
+          .filter(id -> !id.isEmpty())
+          .toList();
     }
 
     /** Returns empty text for a group. */

@@ -84,14 +84,9 @@ public final class OmopRecipe extends Recipe {
     var dates = new Dates(options.timeZone());
     CodeTable<Sex> sexes = OmopCodes.createSexTable(options);
     CodeTable<Discharge> discharges = OmopCodes.createDischargeTable(options);
+    CodeTable<VisitKind> kinds = OmopCodes.createVisitTable(options);
     var visits =
-        new VisitCollector(
-            store,
-            OmopCodes.createVisitTable(options),
-            dates,
-            "visit_start_date",
-            "visit_end_date",
-            exportDay);
+        new VisitCollector(store, kinds, dates, "visit_start_date", "visit_end_date", exportDay);
     readTable(
         session,
         store,
@@ -135,7 +130,10 @@ public final class OmopRecipe extends Recipe {
             dates.listProblems()));
     readCodes(session, store, "condition", CodeKind.DIAGNOSIS);
     readCodes(session, store, "procedure", CodeKind.PROCEDURE);
-    return visits.describeCounts();
+    List<String> lines = new ArrayList<>(visits.describeCounts());
+    Stream.of(kinds, discharges, sexes)
+        .forEach(table -> lines.addAll(table.describeUnmatchedDeclarations()));
+    return lines;
   }
 
   private void addVisit(

@@ -8,13 +8,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a hospital declares about its export.
  *
- * @param declaredCodes by kind, the meaning of each code, as the user wrote it
+ * @param declarations by field, each CODE=MEANING as the user wrote it
  * @param timeZone into which times with an offset are converted; null keeps the written day
  * @param allowsAbsentReferences whether the export omits rows on purpose that others refer to
  */
 public record RecipeOptions(
     List<String> electiveValues,
-    Map<CodedField, Map<String, String>> declaredCodes,
+    Map<CodedField, List<String>> declarations,
     @Nullable ZoneId timeZone,
     boolean allowsAbsentReferences) {
   /** A field whose codes decide a label or a feature. Its option has the name in lower case. */

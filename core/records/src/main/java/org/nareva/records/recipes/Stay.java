@@ -23,6 +23,9 @@ record Stay(List<Visit> visits) {
 
   private static final int MAX_PART_DEPTH = 16;
 
+  /** A visit that is still open after this many days was never closed in the source system. */
+  private static final int MAX_OPEN_DAYS = 365;
+
   /** Joins a visit that begins by the day of a discharge, or on the day after a transfer. */
   static List<Stay> mergeVisits(List<Visit> visits) {
     Map<String, Visit> visitsById = new HashMap<>();
@@ -37,7 +40,8 @@ record Stay(List<Visit> visits) {
                     .thenComparing(part -> !part.parentId().isEmpty())
                     .thenComparing(Visit::id))
             .toList()) {
-      if (last == null || visit.startDay() > getLastJoiningDay(last)) {
+      if (last == null
+          || (visit.startDay() > getLastJoiningDay(last) && !stays.getLast().isOpenDuring(visit))) {
         stays.add(new Stay(new ArrayList<>()));
         last = visit;
       }
@@ -63,6 +67,7 @@ record Stay(List<Visit> visits) {
   boolean hasEnded() {
     int endDay = getEndDay();
     return getDischarge() != Discharge.NOT_ENDED
+        && visits.stream().noneMatch(this::isStatedOpen)
         && visits.stream().noneMatch(visit -> visit.endDay() == null && visit.startDay() == endDay);
   }
 
@@ -70,6 +75,32 @@ record Stay(List<Visit> visits) {
   boolean isElective() {
     return visits.stream()
         .anyMatch(visit -> visit.isElective() && visit.startDay() == getStartDay());
+  }
+
+  private boolean isOpenDuring(Visit later) {
+    return !hasLeftHospital(later)
+        && visits.stream()
+            .anyMatch(
+                visit ->
+                    later.startDay() - visit.startDay() <= MAX_OPEN_DAYS && isStatedOpen(visit));
+  }
+
+  /** The export states that {@code visit} goes on, and no visit around it or discharge ends it. */
+  private boolean isStatedOpen(Visit visit) {
+    return visit.endDay() == null
+        && visit.discharge() == Discharge.NOT_ENDED
+        && visits.stream()
+            .noneMatch(
+                other ->
+                    other.getLastKnownDay() > visit.startDay()
+                        && (other.startDay() < visit.startDay() || hasLeftHospital(other)));
+  }
+
+  private static boolean hasLeftHospital(Visit visit) {
+    return switch (visit.discharge()) {
+      case OTHER, AGAINST_ADVICE, DIED -> true;
+      case UNSTATED, NOT_ENDED, TRANSFER -> false;
+    };
   }
 
   private Visit getLastVisit() {
@@ -100,7 +131,8 @@ record Stay(List<Visit> visits) {
       return part;
     }
     boolean keepsDischarge =
-        part.getLastKnownDay() >= root.getLastKnownDay()
+        part.endDay() != null
+            && part.getLastKnownDay() >= root.getLastKnownDay()
             && (root.discharge() == Discharge.UNSTATED
                 || part.discharge() == Discharge.AGAINST_ADVICE);
     return new Visit(

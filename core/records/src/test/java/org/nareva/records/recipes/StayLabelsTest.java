@@ -62,6 +62,10 @@ class StayLabelsTest {
           part after its parent's end    | 1:5 20:22/1:5             |     | 1/0 0/0
           interim bills                  | 1:5:NOT_ENDED 6:9:OTHER   |     | 0/0
           still a patient                | 1:5:NOT_ENDED             |     | NOT_ENDED
+          wards of an open stay          | 1::NOT_ENDED 3:6 10:12    |     | NOT_ENDED
+          discharge after an open stay   | 1::NOT_ENDED 50:55:OTHER  |     | NOT_ENDED 0/0
+          stay that was never closed     | 1::NOT_ENDED 400:405      |     | NOT_ENDED 0/0
+          ward that was never closed     | 1:20 2::NOT_ENDED 30:31   |     | 1/0 0/0
           month of death is much later   | 1:5                       | 400-430 | 0/0
           month of death within 30 days  | 1:5                       | 6-35 | 0/1
           month of death around day 30   | 1:5                       | 20-50 | 0/?
