@@ -25,3 +25,5 @@ Tests: `DeriveExportsTest`, `StayLabelsTest`.
 ## Cost
 
 More exports need a declaration. With a manifest, every resource is hashed. Files that were joined after the download no longer match a manifest without counts.
+
+A profile of FHIR showed the inserts into the temporary database as the largest part, so one statement now inserts 256 rows. For 150,000 stays and 750,000 codes, on 8 cores of a loaded machine, 0.5.0 took 7.9 to 9.3 s (5 runs), the previous code 12.1 and 12.2 s, and this one 8.7 to 10.5 s (4 runs). Each new build's first run took 35 s, and is not counted.

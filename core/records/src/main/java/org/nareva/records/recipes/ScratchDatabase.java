@@ -8,7 +8,11 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +22,14 @@ final class ScratchDatabase implements Closeable {
     T readRows(ResultSet rows) throws SQLException, IOException;
   }
 
-  private static final int BATCH_SIZE = 4096;
+  /** One statement for many rows is faster than a JDBC batch, which runs one for each. */
+  private static final int BATCH_SIZE = 256;
+
+  private record Batch(
+      int columnCount, PreparedStatement fullInsert, List<@Nullable Object> values) {}
 
   private final Connection connection;
-  private final Map<String, PreparedStatement> insertsByTable = new HashMap<>();
-  private long insertCount;
+  private final Map<String, Batch> batchesByTable = new HashMap<>();
 
   ScratchDatabase(String schema) throws IOException {
     try {
@@ -37,19 +44,16 @@ final class ScratchDatabase implements Closeable {
 
   void insertRow(String table, @Nullable Object... values) throws IOException {
     try {
-      PreparedStatement insert = insertsByTable.get(table);
-      if (insert == null) {
-        insert =
-            prepareStatement(
-                "INSERT INTO %s VALUES (?%s)".formatted(table, ", ?".repeat(values.length - 1)));
-        insertsByTable.put(table, insert);
+      Batch batch = batchesByTable.get(table);
+      if (batch == null) {
+        batch =
+            new Batch(
+                values.length, prepareInsert(table, values.length, BATCH_SIZE), new ArrayList<>());
+        batchesByTable.put(table, batch);
       }
-      for (int index = 0; index < values.length; index++) {
-        insert.setObject(index + 1, values[index]);
-      }
-      insert.addBatch();
-      if (++insertCount % BATCH_SIZE == 0) {
-        executeBatches();
+      batch.values().addAll(Arrays.asList(values));
+      if (batch.values().size() == BATCH_SIZE * batch.columnCount()) {
+        executeInsert(batch.fullInsert(), batch.values());
       }
     } catch (SQLException e) {
       throw createError(e);
@@ -95,9 +99,38 @@ final class ScratchDatabase implements Closeable {
   }
 
   private void executeBatches() throws SQLException {
-    for (PreparedStatement insert : insertsByTable.values()) {
-      insert.executeBatch();
+    for (Map.Entry<String, Batch> entry : batchesByTable.entrySet()) {
+      Batch batch = entry.getValue();
+      int rowCount = batch.values().size() / batch.columnCount();
+      if (rowCount > 0) {
+        try (PreparedStatement insert =
+            prepareInsert(entry.getKey(), batch.columnCount(), rowCount)) {
+          executeInsert(insert, batch.values());
+        }
+      }
     }
+  }
+
+  private PreparedStatement prepareInsert(String table, int columnCount, int rowCount)
+      throws SQLException {
+    String row = "(?" + ", ?".repeat(columnCount - 1) + ")";
+    return prepareStatement(
+        "INSERT INTO "
+            + table
+            + " VALUES "
+            + String.join(", ", Collections.nCopies(rowCount, row)));
+  }
+
+  /** Clears {@code values}. */
+  private static void executeInsert(PreparedStatement insert, List<@Nullable Object> values)
+      throws SQLException {
+    for (int index = 0; index < values.size(); index++) {
+      insert.setObject(index + 1, values.get(index));
+    }
+    // Unlike executeUpdate, executeBatch does not query the generated keys.
+    insert.addBatch();
+    insert.executeBatch();
+    values.clear();
   }
 
   private static IOException createError(SQLException cause) {
