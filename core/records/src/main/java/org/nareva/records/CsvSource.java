@@ -1,11 +1,9 @@
 package org.nareva.records;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nareva.records.FieldSplitter.Fields;
@@ -13,14 +11,11 @@ import org.nareva.records.StoredExport.Dialect;
 
 /**
  * The rows of a CSV file. The declaration and the header alone determine the dialect. Each line is
- * a row, unless {@code multiline_cells} is declared or the exporter is known to quote cells.
+ * a row, unless {@code multiline_cells} is declared.
  */
 final class CsvSource implements RowSource {
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final int MAX_HEADER_ROW = 100;
-
-  /** Bounds the heap of the lines that a lenient pass may have to read again. */
-  private static final int MAX_LINES_PER_ROW = 10_000;
 
   static final String OPEN_QUOTE =
       "a quote is not closed; declare multiline_cells = true if cells have line breaks, or"
@@ -30,14 +25,10 @@ final class CsvSource implements RowSource {
 
   private record Header(List<String> fields, char separator) {}
 
-  private record Line(long number, String text, boolean isTooLong) {}
-
   private final String name;
   private final LineReader lines;
   private final Declaration declaration;
   private final boolean isStrict;
-  private final boolean joinsLines;
-  private final Deque<Line> unreadLines = new ArrayDeque<>();
   private final char separator;
   private final long headerLine;
   private final List<String> names;
@@ -61,8 +52,6 @@ final class CsvSource implements RowSource {
     this.lines = lines;
     this.declaration = declaration;
     this.isStrict = isStrict;
-    joinsLines =
-        declaration.multilineCells() || (!isStrict && dialect != null && dialect.quotesCells());
     Header header = dialect == null ? findHeader(columns) : readHeader(dialect);
     separator = header.separator();
     headerLine = lines.getLineNumber();
@@ -105,28 +94,16 @@ final class CsvSource implements RowSource {
 
   @Override
   public @Nullable Row readRow() throws IOException {
-    for (Line first = readLine(); first != null; first = readLine()) {
-      List<Line> following = new ArrayList<>();
-      Fields fields = splitter.splitLine(first.text(), () -> readContinuation(following));
-      boolean isTooLong =
-          following.isEmpty()
-              ? first.isTooLong()
-              : first.isTooLong() || following.getLast().isTooLong();
-      // Only a well-formed record may span lines, so that a stray quote hides no other row.
-      if (!isStrict
-          && !following.isEmpty()
-          && (isTooLong || fields.hasOpenQuote() || !matchesHeader(fields.values()))) {
-        following.reversed().forEach(unreadLines::addFirst);
-        fields = splitter.splitLine(first.text(), () -> null);
-        isTooLong = first.isTooLong();
-      }
-      if (isTooLong) {
+    for (String text = lines.readLine(); text != null; text = lines.readLine()) {
+      long line = lines.getLineNumber();
+      Fields fields =
+          splitter.splitLine(text, declaration.multilineCells() ? lines::readLine : () -> null);
+      if (lines.wasLineTooLong()) {
         return Row.createMalformed(
-            first.number(),
-            "the row is longer than %d characters".formatted(LineReader.MAX_LINE_LENGTH));
+            line, "the row is longer than %d characters".formatted(LineReader.MAX_LINE_LENGTH));
       }
       if (countUsedFields(fields.values()) > 0) {
-        return createRow(first.number(), fields);
+        return createRow(line, fields);
       }
     }
     return null;
@@ -136,14 +113,13 @@ final class CsvSource implements RowSource {
     return headerLine;
   }
 
-  /** Reads rows until one has a separator inside a cell, which only a quoting exporter writes. */
-  boolean findQuotedCell() throws IOException {
+  /** Rejects a file with a malformed row, which may have consumed other rows' lines. */
+  void requireWellFormedRows() throws IOException {
     for (Row row = readRow(); row != null; row = readRow()) {
-      if (row.fields().stream().anyMatch(field -> field.indexOf(separator) >= 0)) {
-        return true;
+      if (row.error() != null) {
+        throw new InvalidRecordsException(name, row.line(), row.error());
       }
     }
-    return false;
   }
 
   /** Rejects a file with rows, if none of them has the header's structure. */
@@ -163,27 +139,6 @@ final class CsvSource implements RowSource {
   @Override
   public void close() throws IOException {
     lines.close();
-  }
-
-  private @Nullable Line readLine() throws IOException {
-    if (!unreadLines.isEmpty()) {
-      return unreadLines.removeFirst();
-    }
-    String text = lines.readLine();
-    return text == null ? null : new Line(lines.getLineNumber(), text, lines.wasLineTooLong());
-  }
-
-  /** A strict pass reads no line again, so {@code following} keeps only its last one. */
-  private @Nullable String readContinuation(List<Line> following) throws IOException {
-    Line line = joinsLines && following.size() < MAX_LINES_PER_ROW ? readLine() : null;
-    if (line == null) {
-      return null;
-    }
-    if (isStrict) {
-      following.clear();
-    }
-    following.add(line);
-    return line.text();
   }
 
   private boolean hasEmptyExcess(List<String> values) {

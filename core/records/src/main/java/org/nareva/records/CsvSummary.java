@@ -21,6 +21,8 @@ public final class CsvSummary {
   private long lastRecordLine;
   private long positiveCount;
   private long skippedRowCount;
+  private long excludedRowCount;
+  private @Nullable SkippedRow firstUnreadableRow;
   private long truncatedPatientCount;
   private @Nullable SkippedRow firstInvalidLabel;
   private @Nullable String firstError;
@@ -120,6 +122,11 @@ public final class CsvSummary {
     if (skippedRowCount++ < MAX_EXAMPLE_COUNT) {
       examples.add(row);
     }
+    if (row.kind() == SkippedRow.Kind.EXCLUDED) {
+      excludedRowCount++;
+    } else if (firstUnreadableRow == null) {
+      firstUnreadableRow = row;
+    }
     if (row.kind() == SkippedRow.Kind.SECOND_HEADER) {
       addError(row.toString());
     }
@@ -133,16 +140,20 @@ public final class CsvSummary {
     if (firstError != null) {
       return Optional.of(firstError);
     }
-    long rowCount = recordCount + skippedRowCount;
+    long unreadableCount = skippedRowCount - excludedRowCount;
+    long rowCount = recordCount + unreadableCount;
     if (rowCount == 0) {
-      return Optional.of("no records below the header");
+      return Optional.of(
+          excludedRowCount == 0
+              ? "no records below the header"
+              : "the declaration excludes every row; for example " + examples.getFirst());
     }
     if (recordCount == 0
-        || (skippedRowCount > MAX_SKIPPED_ROW_COUNT
-            && 100 * skippedRowCount > MAX_SKIPPED_PERCENT * rowCount)) {
+        || (unreadableCount > MAX_SKIPPED_ROW_COUNT
+            && 100 * unreadableCount > MAX_SKIPPED_PERCENT * rowCount)) {
       return Optional.of(
           "%d of %d rows cannot be read, and the limit is %d%%; for example %s"
-              .formatted(skippedRowCount, rowCount, MAX_SKIPPED_PERCENT, examples.getFirst()));
+              .formatted(unreadableCount, rowCount, MAX_SKIPPED_PERCENT, firstUnreadableRow));
     }
     return firstInvalidLabel != null && getMinorityClassCount() == 0
         ? Optional.of(firstInvalidLabel + ", and all valid rows have the same outcome")

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -74,6 +75,10 @@ public record Declaration(
           .toList();
     }
 
+    public boolean excludesRows() {
+      return hasRange() || !values.isEmpty();
+    }
+
     boolean hasRange() {
       return min != null || max != null;
     }
@@ -142,6 +147,21 @@ public record Declaration(
         .formatted(
             column.matches("[\\w-]+") ? column : JsonMapper.shared().writeValueAsString(column),
             rule);
+  }
+
+  Declaration omitColumns(List<String> names) {
+    Map<String, ColumnRules> kept = new HashMap<>(columns);
+    names.forEach(kept::remove);
+    return new Declaration(
+        separator,
+        decimalSeparator,
+        quoting,
+        multilineCells,
+        trailingSeparators,
+        headerLine,
+        patientId,
+        idPattern,
+        kept);
   }
 
   public ColumnRules getRules(String column) {

@@ -11,10 +11,11 @@ final class HeaderDetector {
     RECORD,
     /** The first header's names, in any order. */
     SAME_NAMES,
-    /** Two of its cells are names, or cannot be values of their columns. */
-    HEADER_OR_RECORD,
-    /** Likewise, and one of those is the id, so that it is no patient's row. */
-    OTHER_HEADER
+    /**
+     * Two of its cells are names, or cannot be values of their columns. It may be a patient's row,
+     * even without a valid id, so it must not change how another row is read.
+     */
+    HEADER_OR_RECORD
   }
 
   private final List<String> names;
@@ -71,16 +72,7 @@ final class HeaderDetector {
         || columns.stream().anyMatch(column -> cells.get(column.fieldIndex).isEmpty())) {
       return Verdict.RECORD;
     }
-    // Without ids, the hospital unit applies, and one row may affect the others.
-    boolean isNoRecord =
-        idField >= 0
-            ? isWordInTypedField(row, idField)
-            : columns.stream()
-                .anyMatch(
-                    column ->
-                        column.type == ColumnType.LABEL
-                            && isWordInTypedField(row, column.fieldIndex));
-    return isNoRecord ? Verdict.OTHER_HEADER : Verdict.HEADER_OR_RECORD;
+    return Verdict.HEADER_OR_RECORD;
   }
 
   /** Returns each name's field in a {@link Verdict#SAME_NAMES} row, or null if none has moved. */

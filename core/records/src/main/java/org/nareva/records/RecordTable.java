@@ -27,8 +27,6 @@ final class RecordTable implements Closeable {
   private static final String SECOND_HEADER =
       "the row is a second header with other names or another order; use one header in the whole"
           + " file";
-  private static final String BELOW_SECOND_HEADER =
-      "the row is below a second header with other names";
 
   /**
    * A column that the header must have.
@@ -65,10 +63,11 @@ final class RecordTable implements Closeable {
 
   private final String idName;
 
+  /** Without one, as for an own trainer, a selected column may record consent too. */
+  private final boolean hasSchema;
+
   /** Below a header that reorders the first one: each name's field. Otherwise null. */
   private @Nullable List<Integer> fieldOrder;
-
-  private boolean isBelowOtherHeader;
 
   private RecordTable(
       RecordsInput input,
@@ -91,7 +90,8 @@ final class RecordTable implements Closeable {
             declaration.equals(Declaration.SNAPSHOT),
             input instanceof StoredExport export && mode == ReadMode.UNATTENDED
                 ? export.layout().acceptedNumbers()
-                : List.of());
+                : List.of(),
+            input instanceof StoredExport export && export.layout().isJudged());
     ids = new PatientIds(declaration);
     String id =
         schema != null
@@ -101,6 +101,7 @@ final class RecordTable implements Closeable {
                 .map(Column::name)
                 .findFirst()
                 .orElse(null);
+    hasSchema = schema != null;
     idName = id == null ? "" : id;
     idField = findField(id);
     List<String> expected = new ArrayList<>(selected.stream().map(Column::name).toList());
@@ -160,7 +161,12 @@ final class RecordTable implements Closeable {
         declaration,
         schema,
         new TypedColumn.Context(
-            source, parser, ReadMode.ATTENDED, /* isSnapshot= */ false, List.of()));
+            source,
+            parser,
+            ReadMode.ATTENDED,
+            /* isSnapshot= */ false,
+            List.of(),
+            /* isJudged= */ false));
   }
 
   private static int getEncoding(@Nullable RecordSchema schema) {
@@ -180,14 +186,18 @@ final class RecordTable implements Closeable {
       Declaration.ColumnRules rules = declaration.getRules(name);
       int field = findField(name);
       if (field >= 0
-          && (rules.hasRange() || !rules.values().isEmpty())
+          && rules.excludesRows()
           && columns.stream().noneMatch(each -> each.fieldIndex == field && each.enforcesRules())) {
         Column column =
             features.stream()
                 .filter(each -> findField(each.name()) == field)
                 .findFirst()
                 .orElse(new Column(name, rules.resolveType()));
-        filters.add(createCheck(column, declaration, schema));
+        TypedColumn filter = createCheck(column, declaration, schema);
+        if (rules.type() == null && !features.contains(column)) {
+          filter.allowCodeLists();
+        }
+        filters.add(filter);
       }
     }
   }
@@ -330,11 +340,6 @@ final class RecordTable implements Closeable {
       if (row.error() != null) {
         rejectRow(new SkippedRow(row.line(), Kind.MALFORMED, null, row.error()), skippedRows);
       } else if (headers == null || !handleHeader(row, headers, skippedRows)) {
-        if (isBelowOtherHeader) {
-          skippedRows.accept(
-              new SkippedRow(row.line(), Kind.SECOND_HEADER, null, BELOW_SECOND_HEADER));
-          continue;
-        }
         if (row.hasOpenQuote()) {
           summary.addAlert("line " + row.line() + ": " + CsvSource.OPEN_QUOTE);
         }
@@ -369,6 +374,7 @@ final class RecordTable implements Closeable {
       throws IOException {
     String[] cells = new String[columns.size()];
     String name = idName;
+    Kind kind = Kind.INVALID;
     numbers.startRow();
     try {
       if (idField >= 0 && !HeaderDetector.isMissing(row.fields().get(idField))) {
@@ -376,10 +382,12 @@ final class RecordTable implements Closeable {
       }
       for (TypedColumn filter : filters) {
         name = filter.name;
+        kind = Kind.EXCLUDED;
         var _ = filter.readCell(row);
       }
       for (int index = 0; index < cells.length; index++) {
         name = columns.get(index).name;
+        kind = !hasSchema && columns.get(index).hasDeclaredValues() ? Kind.EXCLUDED : Kind.INVALID;
         cells[index] = columns.get(index).readCell(row);
         if (numbers.isRowAmbiguous() && numbers.doesRowContradictNotation()) {
           throw new InvalidCellException(NumberColumns.AMBIGUITY_ERROR);
@@ -388,13 +396,16 @@ final class RecordTable implements Closeable {
     } catch (InvalidCellException e) {
       List<String> rawCells =
           columns.stream().map(column -> row.fields().get(column.fieldIndex)).toList();
-      skippedRows.accept(e.createSkippedRow(row.line(), Kind.INVALID, name).withCells(rawCells));
+      skippedRows.accept(e.createSkippedRow(row.line(), kind, name).withCells(rawCells));
       return;
     }
     visitor.visitRow(row.line(), cells, row.fields());
   }
 
-  /** Returns whether {@code row} is a header, which changes how the rows below it are read. */
+  /**
+   * Returns whether {@code row} may be a header. Only a permutation of the names affects later
+   * rows.
+   */
   private boolean handleHeader(Row row, HeaderDetector detector, Consumer<SkippedRow> skippedRows)
       throws InvalidRecordsException {
     Verdict verdict = detector.classifyRow(row);
@@ -403,12 +414,10 @@ final class RecordTable implements Closeable {
     }
     if (verdict == Verdict.SAME_NAMES) {
       fieldOrder = detector.findFieldOrder(row);
-      isBelowOtherHeader = false;
       if (fieldOrder == null || mode == ReadMode.UNATTENDED) {
         return true;
       }
     }
-    isBelowOtherHeader |= verdict == Verdict.OTHER_HEADER;
     rejectRow(new SkippedRow(row.line(), Kind.SECOND_HEADER, null, SECOND_HEADER), skippedRows);
     return true;
   }

@@ -14,8 +14,10 @@ public record SkippedRow(
   public enum Kind {
     /** A wrong field count or an open quote. */
     MALFORMED,
-    /** It has other names, or it is below such a row. */
+    /** It has other names than the first header. */
     SECOND_HEADER,
+    /** A declared rule, such as one for consent, excludes it. That is no error of the file. */
+    EXCLUDED,
     INVALID_LABEL,
     INVALID
   }

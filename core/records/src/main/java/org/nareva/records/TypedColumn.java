@@ -31,14 +31,16 @@ final class TypedColumn {
    * What the columns of one table share.
    *
    * @param isSnapshot whether an import has already resolved every ambiguous cell
-   * @param acceptedNumbers the columns whose numbers an earlier command has found unambiguous
+   * @param acceptedNumbers the columns whose notation an earlier command has found unambiguous
+   * @param isJudged whether that command read these rows, and so accepted their numbers of nines
    */
   record Context(
       RowSource source,
       NumberColumns numbers,
       ReadMode mode,
       boolean isSnapshot,
-      List<String> acceptedNumbers) {}
+      List<String> acceptedNumbers,
+      boolean isJudged) {}
 
   final String name;
   final ColumnType type;
@@ -58,7 +60,10 @@ final class TypedColumn {
   private final NumberColumns.Evidence notationEvidence;
   private final SentinelChecker sentinels;
   private final TotalsChecker totals = new TotalsChecker();
+  private final boolean hasAcceptedNotation;
   private final boolean isAccepted;
+
+  private boolean mayBeCodeList;
 
   /** Of the row being read. */
   private long line;
@@ -93,8 +98,9 @@ final class TypedColumn {
     fieldType = context.source().getFieldType(fieldIndex);
     notationEvidence = new NumberColumns.Evidence(fieldType == FieldType.TEXT);
     sentinels = new SentinelChecker(name, rules);
-    isAccepted =
+    hasAcceptedNotation =
         RecordSchema.findUnlistedColumn(List.of(name), context.acceptedNumbers()).isEmpty();
+    isAccepted = hasAcceptedNotation && context.isJudged();
     typeError = findTypeError();
     if (!typeError.isEmpty() && context.mode() == ReadMode.ATTENDED) {
       throw new InvalidCellException(typeError);
@@ -116,6 +122,17 @@ final class TypedColumn {
   /** Returns whether a cell outside the declared values or range makes its row invalid. */
   boolean enforcesRules() {
     return !isLenient && type != ColumnType.TEXT;
+  }
+
+  boolean hasDeclaredValues() {
+    return !domain.isEmpty();
+  }
+
+  /**
+   * For a column of unknown type: also accepts a list of declared values. Precedes the first row.
+   */
+  void allowCodeLists() {
+    mayBeCodeList = true;
   }
 
   /** As {@link #normalizeCell}. In a lenient column, an invalid cell is a missing value. */
@@ -294,7 +311,7 @@ final class TypedColumn {
       return countUnclassifiedCell("a number is " + sentinels.describeValue(value));
     }
     // An exporter that writes 1.234 for 1234 has decimal commas, and so separates by semicolons.
-    return isAmbiguous && numbers.hasDecimalComma()
+    return isAmbiguous && !hasAcceptedNotation && numbers.hasDecimalComma()
         ? countUnclassifiedCell(numbers.describeAmbiguity())
         : text;
   }
@@ -325,10 +342,16 @@ final class TypedColumn {
               + " space between codes");
     }
     if (!domain.isEmpty()
-        && !listCodes(cell).stream().allMatch(code -> code.isEmpty() || domain.contains(code))) {
+        && !listCodes(cell).stream().allMatch(code -> code.isEmpty() || domain.contains(code))
+        && !isListOfDeclaredValues(cell)) {
       throw new InvalidCellException("the cell is not among the declared values");
     }
     return cell;
+  }
+
+  private boolean isListOfDeclaredValues(String cell) throws InvalidCellException {
+    List<String> codes = mayBeCodeList ? encoding.splitCodes(cell) : List.of();
+    return codes.size() > 1 && domain.containsAll(codes);
   }
 
   private List<String> listCodes(String cell) throws InvalidCellException {

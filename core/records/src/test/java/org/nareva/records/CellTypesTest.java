@@ -256,7 +256,9 @@ class CellTypesTest {
             ReadMode.UNATTENDED, List.of("", "", "2.5"));
 
     for (ReadMode mode : ReadMode.values()) {
-      var request = new StoredExport.Request(directory.resolve("absent"), schema, null, mode, null);
+      var request =
+          new StoredExport.Request(
+              directory.resolve("absent"), schema, null, mode, null, List.of());
       StoredExport export =
           StoredExport.storeTable(
               writeColumn(';', cells),

@@ -216,7 +216,8 @@ class TableImportTest {
         StoredExport.storeTable(
             new RecordsInput.File(Files.writeString(directory.resolve("export"), text)),
             TARGET,
-            new StoredExport.Request(declaration, SCHEMA, "mrn", ReadMode.ATTENDED, null),
+            new StoredExport.Request(
+                declaration, SCHEMA, "mrn", ReadMode.ATTENDED, null, List.of()),
             Files.createDirectory(directory.resolve("stored")));
     Files.delete(declaration);
 
@@ -241,7 +242,7 @@ class TableImportTest {
 
     var request =
         new StoredExport.Request(
-            directory.resolve("absent"), null, "mrn", ReadMode.UNATTENDED, null);
+            directory.resolve("absent"), null, "mrn", ReadMode.UNATTENDED, null, List.of());
     StoredExport.describeCopy("export", copy, request, stored);
 
     StoredExport export = StoredExport.read(stored, null);

@@ -28,6 +28,7 @@ import org.nareva.model.evaluation.PrivateEvaluation;
 import org.nareva.privacy.Accountant;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.v1.Version;
+import org.nareva.site.records.RecordsImport;
 import org.nareva.storage.DurableFiles;
 import org.nareva.tensors.TensorFile;
 import tools.jackson.databind.JsonNode;
@@ -307,6 +308,8 @@ class TasksTest {
         nodes.stopNode(id);
         DurableFiles.deleteRecursively(nodes.directory.loadNode(id).getDataDirectory());
       }
+      var _ =
+          RecordsImport.importRecords(nodes.directory.loadNode(SITE), Optional.empty(), _ -> {});
       nodes.startNode("national-0");
       nodes.startNode(SITE);
       var _ = nodes.getLatestVersion();

@@ -7,18 +7,21 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nareva.config.NodeConfig;
+import org.nareva.config.RecordsConfig;
+import org.nareva.config.TaskRule;
 import org.nareva.records.Declaration;
 import org.nareva.records.ReadMode;
 import org.nareva.records.RecordSchema;
 import org.nareva.records.RecordsInput;
 import org.nareva.records.Snapshot;
 import org.nareva.records.StoredExport;
-import org.nareva.records.StoredExport.Dialect;
 import org.nareva.records.TableImport;
 import org.nareva.records.TableImport.Target;
 import org.nareva.storage.DurableFiles;
@@ -80,8 +83,9 @@ final class ExportStore {
         storeFirstExport(
             input,
             createOrigin(source, input, configStamp),
-            createRequest(ReadMode.UNATTENDED, findDialect(replaced)),
+            createRequest(ReadMode.UNATTENDED, findExport(replaced)),
             _ -> {});
+    previous.requireKnownNotation(root.resolve(FIRST_NAME));
     copyRejections(replaced, root.resolve(FIRST_NAME));
   }
 
@@ -93,6 +97,16 @@ final class ExportStore {
         DurableFiles.move(previous.root.resolve(name), root.resolve(name));
       }
     }
+  }
+
+  List<Path> listRuleSources() {
+    return config.getPolicy().taskRules().stream()
+        .map(TaskRule::csv)
+        .filter(Objects::nonNull)
+        .filter(path -> !config.getRecords().equals(new RecordsConfig.Csv(path)))
+        .filter(SnapshotStore::isCopyable)
+        .distinct()
+        .toList();
   }
 
   /** Stores the file or directory that a rule's {@code csv} names. */
@@ -201,8 +215,9 @@ final class ExportStore {
       StoredExport.describeCopy(
           source.toString(),
           copy.getRecordsPath(),
-          createRequest(mode, findDialect(directory)),
+          createRequest(mode, findExport(directory)),
           staging);
+      requireKnownNotation(staging);
       copyRejections(directory, staging);
       origin.write(staging);
       DurableFiles.syncCreated(staging);
@@ -210,6 +225,15 @@ final class ExportStore {
       DurableFiles.move(staging, directory);
     } finally {
       DurableFiles.deleteRecursively(staging);
+    }
+  }
+
+  /** Format 5 recorded no verdict on the notation, so a cell such as 1,234 would be missing. */
+  private void requireKnownNotation(Path exportDirectory) throws IOException {
+    if (Origin.read(snapshotDirectory).hasFormat5()
+        && readExport(exportDirectory).hasUndeclaredDecimalComma()) {
+      throw new ImportRequiredException(
+          "no import has judged the export's decimal commas since the upgrade");
     }
   }
 
@@ -234,17 +258,24 @@ final class ExportStore {
             : System.currentTimeMillis());
   }
 
-  private StoredExport.Request createRequest(ReadMode mode, @Nullable Dialect previous)
+  private StoredExport.Request createRequest(ReadMode mode, @Nullable StoredExport previous)
       throws IOException {
     String patientId =
         writer.findPatientId(Declaration.readIfPresent(declarationFile)).orElse(null);
-    return new StoredExport.Request(declarationFile, findFirstSchema(), patientId, mode, previous);
+    List<RecordsInput> exports = new ArrayList<>();
+    listRuleSources().stream()
+        .filter(Files::isReadable)
+        .forEach(path -> exports.add(new RecordsInput.File(path)));
+    StoredExport first = findExport(root.resolve(FIRST_NAME));
+    if (first != null) {
+      exports.add(first);
+    }
+    return new StoredExport.Request(
+        declarationFile, findFirstSchema(), patientId, mode, previous, exports);
   }
 
-  private @Nullable Dialect findDialect(Path directory) throws IOException {
-    return Origin.read(directory).equals(Origin.NONE)
-        ? null
-        : readExport(directory).layout().dialect();
+  private @Nullable StoredExport findExport(Path directory) throws IOException {
+    return Origin.read(directory).equals(Origin.NONE) ? null : readExport(directory);
   }
 
   private @Nullable RecordSchema findFirstSchema() {

@@ -18,6 +18,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.nareva.config.NodeConfig;
 import org.nareva.storage.DurableFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The directory {@code records} of a site. Each import writes a generation: the first task's
@@ -29,12 +31,15 @@ final class Generations {
   static final String LINK_NAME = "current";
   static final String PREFIX = "snapshot-";
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(Generations.class);
   private static final String EXPORTS_SUFFIX = ".exports";
 
   /** Beside {@code node.toml}, so that it outlives a lost or rolled-back data directory. */
   private static final String MARKER_NAME = "last-import";
 
-  /** Format 5 numbered no generation. */
+  private static final long NO_GENERATION = -1;
+
+  /** Format 5 numbered no generation, so its own counts as 0. */
   private static final Pattern NUMBERED_NAME = Pattern.compile(PREFIX + "(\\d{1,18})-.*");
 
   /** A file lock excludes only other processes. */
@@ -69,7 +74,7 @@ final class Generations {
     }
   }
 
-  /** As {@link #findCurrent}, unless the data directory has lost a command's later import. */
+  /** As {@link #findCurrent}, unless the data directory has lost a later import. */
   Optional<String> findUsable() throws IOException {
     long confirmedNumber = readMarker();
     Optional<String> current = findCurrent();
@@ -107,7 +112,7 @@ final class Generations {
 
   /** Returns the next generation's snapshot directory, which only its owner can read. */
   Path createNext() throws IOException {
-    long number = Math.max(readMarker(), parseNumber(findCurrent())) + 1;
+    long number = Longs.max(0, readMarker(), parseNumber(findCurrent())) + 1;
     return Files.createTempDirectory(root, PREFIX + number + "-");
   }
 
@@ -126,10 +131,24 @@ final class Generations {
         directory.resolveSibling(LINK_NAME));
   }
 
-  /** Records that a command has imported the newest generation. */
+  /** Records that the newest generation may have withdrawn patients. */
   void writeMarker() throws IOException {
     DurableFiles.write(
         getMarker(), (parseNumber(findCurrent()) + "\n").getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** As {@link #writeMarker}, for a running site, whose node directory can be read-only. */
+  void advanceMarker() {
+    try {
+      if (readMarker() < parseNumber(findCurrent())) {
+        writeMarker();
+      }
+    } catch (IOException failure) {
+      LOGGER.warn(
+          "cannot write {} ({}), so run 'nareva records import' before you start the site on an empty or earlier data directory",
+          getMarker(),
+          failure.toString());
+    }
   }
 
   /** Deletes every copy of another generation than the newest. Requires the lock. */
@@ -170,12 +189,15 @@ final class Generations {
       }
       return number;
     } catch (NoSuchFileException _) {
-      return 0;
+      return NO_GENERATION;
     }
   }
 
   private static long parseNumber(Optional<String> generation) {
-    Matcher matcher = NUMBERED_NAME.matcher(generation.orElse(""));
+    if (generation.isEmpty()) {
+      return NO_GENERATION;
+    }
+    Matcher matcher = NUMBERED_NAME.matcher(generation.get());
     return matcher.matches() ? Long.parseLong(matcher.group(1)) : 0;
   }
 }

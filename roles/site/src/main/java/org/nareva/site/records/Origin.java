@@ -57,6 +57,10 @@ record Origin(
     return FileStamp.read(config.getFile()).toString();
   }
 
+  boolean hasFormat5() {
+    return writeMillis == FORMAT_5_WRITE_MILLIS;
+  }
+
   Origin withGeneration(String name) {
     return new Origin(name, source, stamp, configStamp, writeMillis);
   }
@@ -70,7 +74,7 @@ record Origin(
     // Format 5 followed a changed setting, which is safe unless it had imported another source.
     boolean isSameExport =
         recorded.equals(path.toAbsolutePath().normalize())
-            || (writeMillis == FORMAT_5_WRITE_MILLIS
+            || (hasFormat5()
                 && (stamp.realPath().equals(newStamp.realPath())
                     || stamp.realPath().equals(recorded.toString())));
     return isSameExport

@@ -5,12 +5,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import org.nareva.config.ConfigException;
 import org.nareva.config.NodeConfig;
-import org.nareva.config.RecordsConfig;
 import org.nareva.config.Task;
 import org.nareva.config.TaskRule;
 import org.nareva.records.InvalidRecordsException;
@@ -61,7 +59,7 @@ public final class RecordsImport {
       var exports = new ExportStore(config, directory);
       exports.createRoot();
       var store = new SnapshotStore(config);
-      List<Path> ruleSources = listRuleSources();
+      List<Path> ruleSources = exports.listRuleSources();
       TableImport.Result first = null;
       if (input.isPresent() || store.hasSource() || ruleSources.isEmpty()) {
         first =
@@ -84,16 +82,6 @@ public final class RecordsImport {
     } finally {
       generations.deleteOthers();
     }
-  }
-
-  private List<Path> listRuleSources() {
-    return config.getPolicy().taskRules().stream()
-        .map(TaskRule::csv)
-        .filter(Objects::nonNull)
-        .filter(path -> !config.getRecords().equals(new RecordsConfig.Csv(path)))
-        .filter(SnapshotStore::isCopyable)
-        .distinct()
-        .toList();
   }
 
   /**
@@ -125,7 +113,8 @@ public final class RecordsImport {
     String id = task.getRoster().getTaskId();
     StoredExport export = exports.readExport(directory);
     var writer = new SnapshotWriter(task);
-    if (writer.findTarget(export.declaration()).isEmpty()) {
+    TableImport.Target target = writer.findTarget(export.declaration()).orElse(null);
+    if (target == null) {
       return;
     }
     Path scratch = Files.createTempDirectory(directory, "check-");
@@ -135,6 +124,7 @@ public final class RecordsImport {
           .manifest()
           .warnings()
           .forEach(warning -> warnings.add("task " + id + ": " + warning));
+      export.writeAcceptedNumbers(id, target);
     } catch (InvalidRecordsException rejection) {
       ExportStore.writeRejection(directory, id, String.valueOf(rejection.getMessage()));
       warnings.add("task " + id + " now has no records: " + rejection.getMessage());

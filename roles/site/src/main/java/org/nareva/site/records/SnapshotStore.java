@@ -9,6 +9,7 @@ import java.util.Optional;
 import org.nareva.config.ConfigException;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.RecordsConfig;
+import org.nareva.records.Declaration;
 import org.nareva.records.InvalidRecordsException;
 import org.nareva.records.ReadMode;
 import org.nareva.records.RecordsInput;
@@ -184,7 +185,11 @@ public class SnapshotStore {
     }
     Snapshot snapshot = Snapshot.read(directory);
     ExportStore exports = openExports(generation);
-    if (new SnapshotWriter(config).isSuitable(snapshot, exports.readFirstDeclaration())) {
+    Declaration declaration = exports.readFirstDeclaration();
+    // Format 5 applied only the rules of the columns that it kept.
+    if (new SnapshotWriter(config).isSuitable(snapshot, declaration)
+        && !(Origin.read(directory).hasFormat5()
+            && SnapshotWriter.lacksFilterColumn(snapshot, declaration))) {
       return snapshot;
     }
     Path export = exports.prepareExport(this);
@@ -196,6 +201,9 @@ public class SnapshotStore {
     String generation = generations.findUsable().orElse(null);
     if (generation == null) {
       return createFirstGeneration();
+    }
+    if (Origin.read(generations.getSnapshotDirectory(generation)).hasFormat5()) {
+      generations.advanceMarker();
     }
     Optional<Path> replacement = hasFirstSource() ? findReplacement(generation) : Optional.empty();
     return replacement.isPresent() ? renewGeneration(generation, replacement.get()) : generation;
@@ -216,6 +224,7 @@ public class SnapshotStore {
       exports.renewFirstExport(source, openExports(previous));
       exports.moveRuleExports(openExports(previous));
       generations.publishGeneration(directory);
+      generations.advanceMarker();
       return String.valueOf(directory.getFileName());
     } finally {
       generations.deleteOthers();
@@ -234,6 +243,7 @@ public class SnapshotStore {
         runFirstImport(directory);
       }
       generations.publishGeneration(directory);
+      generations.advanceMarker();
       return String.valueOf(directory.getFileName());
     } finally {
       generations.deleteOthers();
@@ -274,7 +284,10 @@ public class SnapshotStore {
       throws IOException {
     Snapshot snapshot =
         new SnapshotWriter(config)
-            .deriveSnapshot(exports.readExport(export), ReadMode.UNATTENDED, directory);
+            .deriveSnapshot(
+                exports.readExport(export).selectTask(config.getRoster().getTaskId()),
+                ReadMode.UNATTENDED,
+                directory);
     exports.readOrigin(export).write(directory);
     return snapshot;
   }

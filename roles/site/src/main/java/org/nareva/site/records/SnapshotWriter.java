@@ -79,6 +79,17 @@ final class SnapshotWriter {
     };
   }
 
+  /** Returns whether {@code declaration} excludes rows by a column that {@code snapshot} lacks. */
+  static boolean lacksFilterColumn(Snapshot snapshot, Declaration declaration) {
+    List<String> filters =
+        declaration.columns().keySet().stream()
+            .filter(name -> declaration.getRules(name).excludesRows())
+            .toList();
+    return RecordSchema.findUnlistedColumn(
+            filters, List.copyOf(snapshot.manifest().columns().keySet()))
+        .isPresent();
+  }
+
   static ConfigException createQueryRefusal() {
     return new ConfigException(
         "an own trainer's query needs patient_id in " + Declaration.FILE_NAME);

@@ -125,18 +125,6 @@ class SnapshotWatcherTest {
   }
 
   @Test
-  void renamedExportHasMultilineCellsIfTheCommandSawQuoting() throws Exception {
-    String rows = "mrn,readmitted,stay,note\n1,1,12,\"a, b\"\n2,0,12,x\n";
-    importFile(Files.writeString(file, rows));
-
-    renameExport(rows + "3,1,12,\"copied:\n99,0,12,x\nend\"\n");
-    assertThat(pollRecordCount()).isEqualTo(3);
-
-    renameExport(rows + "3,1,12,\"stray\n4,0,12,x\n5,0,12,\"a, b\"\n");
-    assertThat(pollRecordCount()).isEqualTo(5);
-  }
-
-  @Test
   void renameIsImportedWhateverItsRowsAndDeletesThePreviousSnapshot() throws Exception {
     Path previous = watcher.getSnapshotDirectory();
 
@@ -180,12 +168,14 @@ class SnapshotWatcherTest {
   }
 
   @Test
-  void strayQuoteHidesNoRowAlthoughMultilineCellsAreDeclared() throws Exception {
+  void multilineCellsNeedAnAttendedImport() throws Exception {
     Files.writeString(config.getFile().resolveSibling("records.toml"), "multiline_cells = true");
 
-    renameExport(createExport(20) + "21,1,\"12\n22,0,12\n23,0,\"12\n\"\n");
+    renameExport("mrn,readmitted,stay,note\n1,1,12,\"a\n2,0,12,b\n1,0,12,c\"\n3,0,12,d\n");
+    assertThat(pollRecordCount()).isEqualTo(UNAVAILABLE);
 
-    assertThat(pollRecordCount()).isEqualTo(22);
+    importFile(file);
+    assertThat(pollRecordCount()).isEqualTo(2);
   }
 
   private void startSite() throws IOException {

@@ -18,6 +18,7 @@ import org.nareva.config.Task;
 import org.nareva.config.TaskFile;
 import org.nareva.config.TaskKind;
 import org.nareva.records.RecordsInput;
+import org.nareva.storage.DurableFiles;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -34,6 +35,12 @@ final class TaskSite {
   private final boolean isByPatient;
 
   TaskSite(Path directory, String unit, String exportText) throws IOException {
+    this(directory, unit, exportText, /* numericColumns= */ "");
+  }
+
+  /** {@code numericColumns} are the first task's, as the elements of a TOML array. */
+  TaskSite(Path directory, String unit, String exportText, String numericColumns)
+      throws IOException {
     this.directory = Files.createDirectories(directory);
     isByPatient = unit.equals("patient");
     export = Files.writeString(directory.resolve("export.csv"), exportText);
@@ -42,10 +49,10 @@ final class TaskSite {
         name = "test"
         privacy = { unit = "%s", planned_rounds = 20, share = 0.1 }
         model.dimension = 4000
-        records = { patient_id = "mrn", label = "label", categorical = ["ward"] }
+        records = { patient_id = "mrn", label = "label", categorical = ["ward"], numeric = [%s] }
         regions = [{ id = "north", sites = [{ csv = "export.csv" }, {}, {}, {}, {}, {}, {}, {}] }]
         """
-            .formatted(unit);
+            .formatted(unit, numericColumns);
     FederationDirectory federation =
         Provisioner.create(
             FederationFile.load(Files.writeString(directory.resolve("f.toml"), text)),
@@ -70,6 +77,17 @@ final class TaskSite {
     Files.setLastModifiedTime(
         file, FileTime.from(Files.getLastModifiedTime(file).toInstant().plusNanos(1)));
     Files.move(file, target, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Leaves the files that an import of format 5 wrote. */
+  void convertToFormat5() throws IOException {
+    Path snapshot = new Generations(loadConfig()).getLink().toRealPath();
+    JsonMapper.shared()
+        .writeValue(snapshot.resolve("source-stamp.json"), Origin.read(snapshot).stamp());
+    Files.delete(snapshot.resolve("origin.json"));
+    Files.delete(nodeFile.resolveSibling("last-import"));
+    DurableFiles.deleteRecursively(Generations.getExportsDirectory(snapshot));
+    Generations.replaceLink(Files.move(snapshot, snapshot.resolveSibling("snapshot-123456")));
   }
 
   /** Returns the command's warnings. */

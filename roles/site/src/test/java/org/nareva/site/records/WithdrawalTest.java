@@ -35,7 +35,6 @@ import org.nareva.site.ledger.Ledger;
 import org.nareva.site.training.TrainerTrial;
 import org.nareva.site.training.Training;
 import org.nareva.storage.DurableFiles;
-import tools.jackson.databind.json.JsonMapper;
 
 /** After an import is confirmed, no kill, edit or restore brings back a row of an earlier one. */
 class WithdrawalTest {
@@ -113,6 +112,7 @@ class WithdrawalTest {
 
   @Test
   void restoredSiteThatNeverRanTheCommandNeedsIt() throws Exception {
+    Files.deleteIfExists(site.nodeFile.resolveSibling("last-import")); // As if it were read-only.
     runStep(Step.RESTORE_LEDGER);
     runStep(Step.RENAME_NEW_EXPORT);
     runStep(Step.RESTART);
@@ -121,6 +121,33 @@ class WithdrawalTest {
     try (var preview = SnapshotStore.createPreview(site.loadConfig())) {
       assertThatThrownBy(preview::openSnapshot).isInstanceOf(ImportRequiredException.class);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lostDiskNeedsTheCommandAfterARenameOrAnUpgrade(boolean isUpgrade) throws Exception {
+    if (isUpgrade) {
+      runStep(Step.IMPORT);
+      site.convertToFormat5();
+    } else {
+      runStep(Step.RENAME_NEW_EXPORT);
+    }
+    runStep(Step.RESTART);
+    assertThat(listWards()).containsOnly("edition-1");
+    runStep(Step.RENAME_OLD_EXPORT);
+
+    runStep(Step.LOSE_DATA_DIRECTORY);
+
+    assertThat(tasks).isEmpty();
+  }
+
+  @Test
+  void lostDiskNeedsTheCommandAfterTheFirstStart() throws Exception {
+    runStep(Step.RENAME_OLD_EXPORT);
+
+    runStep(Step.LOSE_DATA_DIRECTORY);
+
+    assertThat(tasks).isEmpty();
   }
 
   @Test
@@ -260,14 +287,7 @@ class WithdrawalTest {
       throws Exception {
     site.importFile(isOfConfiguredExport ? site.export : writeExport(0));
     stopSite();
-    Path link = data.resolve("records/current");
-    Path snapshot = link.toRealPath();
-    JsonMapper.shared()
-        .writeValue(snapshot.resolve("source-stamp.json"), Origin.read(snapshot).stamp());
-    Files.delete(snapshot.resolve("origin.json"));
-    Files.delete(site.nodeFile.resolveSibling("last-import"));
-    DurableFiles.deleteRecursively(Generations.getExportsDirectory(snapshot));
-    Generations.replaceLink(Files.move(snapshot, snapshot.resolveSibling("snapshot-123456")));
+    site.convertToFormat5();
 
     startSite();
 
