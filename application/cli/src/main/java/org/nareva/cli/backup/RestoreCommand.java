@@ -117,7 +117,11 @@ final class RestoreCommand implements Callable<Integer> {
                   + " which derives or fetches those that it can")
               .formatted(name, data, BackupOptions.describePayloads(missingIds)));
     }
-    spec.commandLine().getOut().printf("Restored snapshot %s to %s. Start the node.%n", name, data);
+    String nextSteps =
+        config.getSelf().role() == Role.SITE
+            ? "Run 'nareva records import', and then start the node"
+            : "Start the node";
+    spec.commandLine().getOut().printf("Restored snapshot %s to %s. %s.%n", name, data, nextSteps);
     return unreadableFiles.isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 

@@ -104,7 +104,9 @@ class BackupTest {
     }
 
     DurableFiles.deleteRecursively(getData(SITE_ID));
-    runSuccessfully("restore", getNode(SITE_ID), getBackups(SITE_ID));
+    var result = runCommand("restore", getNode(SITE_ID), getBackups(SITE_ID));
+    assertThat(result.status()).as("%s", result).isZero();
+    assertThat(result.out()).contains("nareva records import");
     assertThat(Ledger.readEntries(getData(SITE_ID))).isNotEmpty();
   }
 
