@@ -34,6 +34,7 @@ def run_test(arguments, work_directory):
         work_directory,
         build_file(VISIT_COUNT, " " if arguments.control else "\n"),
         build_file(0, " "),
+        is_renamed=True,  # A first start rejects the export, as the command does.
     )
     print(
         *[line for line in federation.read_log("north-site-0").splitlines() if "north-site-0 " in line][:3],

@@ -1,6 +1,7 @@
 """Measures, from the published aggregate of version 1, how far one patient moves a statistics round."""
 
 import math
+import time
 
 from rotation import restore_total
 
@@ -10,10 +11,15 @@ DIMENSION = 60000
 SITE_COUNT = 8
 
 
-def run_statistics_round(product, work_directory, first_file, other_file, epsilon=3, planned_rounds=20):
-    """Site 0 gets the bytes `first_file`, and every other site `other_file`."""
+def run_statistics_round(
+    product, work_directory, first_file, other_file, epsilon=3, planned_rounds=20, is_renamed=False
+):
+    """Site 0 gets the bytes `first_file`, and every other site `other_file`.
+
+    With `is_renamed`, site 0 imports `other_file` by command, and then `first_file` unattended.
+    """
     for index in range(SITE_COUNT):
-        (work_directory / f"{index}.csv").write_bytes(other_file if index else first_file)
+        (work_directory / f"{index}.csv").write_bytes(other_file if index or is_renamed else first_file)
     sites = ", ".join(f'{{ csv = "{index}.csv" }}' for index in range(SITE_COUNT))
     federation = Federation(
         product,
@@ -41,6 +47,11 @@ replicas = 1
 sites = [{sites}]
 """,
     )
+    if is_renamed:
+        federation.run_checked("records", "import", federation.get_node_directory("north-site-0"))
+        (work_directory / "0.new").write_bytes(first_file)
+        time.sleep(0.1)  # The rename must be later than the last write.
+        (work_directory / "0.new").replace(work_directory / "0.csv")
     federation.start_servers()
     federation.start_process(*federation.list_nodes("*-site-*"))
     federation.require_version(1)
