@@ -175,7 +175,8 @@ class RosterActivationTest {
 
   @Test
   void revocationEndsTheKeyInUseAlthoughAPendingRosterReplacesIt() throws Exception {
-    startPaidRound(1);
+    // The region awaits a revoked site like a silent one, which must end long before TIMEOUT.
+    startPaidRound(1, Duration.ofSeconds(20));
     Path site = federation.directory.getNodeFile(SITE_ID);
     runSuccessfully("enrol", "rekey", site);
     Path rekeyed =

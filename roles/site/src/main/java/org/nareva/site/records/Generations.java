@@ -35,7 +35,7 @@ final class Generations {
   private static final String EXPORTS_SUFFIX = ".exports";
 
   /** Beside {@code node.toml}, so that it outlives a lost or rolled-back data directory. */
-  private static final String MARKER_NAME = "last-import";
+  static final String MARKER_NAME = "last-import";
 
   private static final long NO_GENERATION = -1;
 

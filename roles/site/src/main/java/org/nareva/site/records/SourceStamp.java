@@ -26,7 +26,9 @@ record SourceStamp(String realPath, long inode, long fingerprint) {
   /** Covers the other renames of the same export, until the site's next poll. */
   private static final Duration RENAME_WINDOW = Duration.ofSeconds(2);
 
-  /** Follows links, and omits {@code dataDirectory} if that is below {@code source}. */
+  /**
+   * Follows links, and omits {@code dataDirectory} and the import's marker below {@code source}.
+   */
   static SourceStamp read(Path source, Path dataDirectory) {
     long[] fingerprint = {0};
     var visitor =
@@ -41,7 +43,9 @@ record SourceStamp(String realPath, long inode, long fingerprint) {
 
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-            return addFile(file);
+            return !file.equals(source) && file.endsWith(Generations.MARKER_NAME)
+                ? FileVisitResult.CONTINUE
+                : addFile(file);
           }
 
           @Override
