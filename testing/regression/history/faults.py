@@ -254,6 +254,9 @@ def lose_ledger(cluster, rng):
                 node.wipe_disk(node.directories[:2])
             if variant == "backup" or variant == "database_only" and rng.random() < 0.5:
                 restore_backup(cluster, rng, node.directories[0])
+            # As recovery.md says. Only a federation with tasks has record files.
+            for directory in node.directories[:2] if cluster.has_tasks and variant in ("empty", "backup") else ():
+                cluster.run_command("records", "import", directory)
             node.start()
 
 
