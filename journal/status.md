@@ -1,10 +1,48 @@
 # Status
 
-Release 0.5.0 writes format 5, and opens formats 1 to 4. All authors and testers were models. [Known issues](../docs/known-issues.md) lists the open bugs.
+Release 0.6.0 writes format 6, and opens formats 1 to 5. All authors and testers were models. [Known issues](../README.md#known-issues) lists the open bugs.
+
+## Fixed since 0.5.0
+
+The [changelog](../CHANGELOG.md) has the list: failed reads, facts without a durable home, rows that decided a decline or outlived a withdrawal, memory that grew with the history, and misread cells and codes.
+
+Three model testers of 0.5.0 found 15 further bugs. Twelve are fixed; the three that waste budget are `access/12`, `access/13` and `core/5`. Four more tested the fixes, and found 15, about half of them caused by the fixes. All are fixed but a moved site directory. The fixes for those 15 have had no tester.
+
+## Tried, and failed
+
+| Bug | Attempt |
+| --- | --- |
+| A renamed export with a second header or a multi-line cell is misread | Both fixes let one patient remove thousands of other patients' rows, and were [undone](records/unattended-misreadings.md). |
+| Old disks from before a growth lose log entries | [Narrowed](replication/rollback-across-a-growth.md) to a restart while the tier above is silent |
+| A reseed after new national keys | [Fixed](recovery/reseed-after-replaced-keys.md), except for revoked keys and those that 0.5.0 replaced |
+| A file that no node has keeps a replica unready | A change of the readiness alone did not help: a running leader never records the loss. |
+
+## Do next
+
+1. The busy region's speed, which is untouched.
+2. Tasks that share one sequence of rounds, fixed timeouts, and the causes that `status` names. Each has a case in `EXPECTED_TO_FAIL` of `testing/regression/run_cases.py`, or a row in the known issues.
+3. The coverage of intervals, the hospital unit's oscillation, and `RiskCalibrationTest`'s epsilon.
+4. The required figures of a long history, and a faster national recovery: it fetched 55 files a second, or an estimated 2.7 hours for five years.
+5. `nareva.neural` checks its operations before the network gets a record, but after the trainer has loaded the file. A prefix rule and a stolen signing key have only [stated bounds](privacy/limits-of-rules-and-keys.md).
+6. The tests that were loosened before 0.5.0, a recorded history in CI, and the promises that 0.5.0 weakened.
+
+Tests that a second reader found weaker: `FileRetentionTest` checks two copies only for the newest 2 versions. `ReaderAccessTest` no longer requires a region that restarts alone to serve tokens, which is the cost of never accepting a revoked one.
+These changed scripts have had no second reader: `site/multiline_cell.py`, `history/faults.py`, `operator/restore_with_servers_down.py`, `tasks/rule_export_declaration.py` and `tasks/upgrade_without_import.py`.
+
+## What the fixes cost
+
+| Figure | 0.5.0 | Now |
+| --- | --- | --- |
+| `tenth.json`, worst round of three alternating runs, 32 idle cores, `33c0cffa` | 7.7, 7.7, 7.7 s | 7.8, 7.7, 7.7 s |
+| Import of 1,000,000 CSV rows, loaded machine | 18.1 to 20.8 s | 21.4 to 23.5 s |
+| `derive` of 150,000 FHIR stays, loaded machine | 7.9 to 9.3 s | 8.7 to 10.5 s |
+
+`main.json` on one such machine saved all 5 rounds with all 1,253 eligible sites, in 48.8, 51.0, 55.8, 60.5 and 42.3 s. `bench` exited with 1. The fourth round exceeds that workload's limit of 60 s; the rest of its report was not read, and 0.5.0 was not run beside it.
+`records normalize` is the one new command: it gives Python the import's values.
 
 ## Targets that are missed
 
-[Performance](../docs/performance.md) has every speed figure with its method and commit, and marks each miss. [Where the time goes](performance/where-the-time-goes.md) says what stands in the way of the rounds on many machines, and [this entry](performance/waiting-sites.md) of those on one. The other misses are:
+[Performance](../docs/performance.md) has every speed figure with its method and commit, and marks each miss. [Where the time goes](performance/where-the-time-goes.md) says what stands in the way of the rounds on many machines, and [this entry](performance/waiting-sites.md) of those on one. The other misses, as measured on 0.5.0, are:
 
 | Figure | Target | Result |
 | --- | --- | --- |
@@ -18,30 +56,20 @@ Release 0.5.0 writes format 5, and opens formats 1 to 4. All authors and testers
 | `bin/test --quick` | 3 minutes | 147 s on 32 loaded cores, after compilation; longer on few cores |
 | Structure | An injected clock, typed ids, narrow interfaces, one module for old formats | The layout holds, and `log.proto` is split. `nanoTime` is in 107 files, `NodeConfig` has 139 users, and 39 files outside `migration` mention old formats. |
 
-## Do next
-
-1. A new federation gives `main` the whole cap unless `privacy.share` says otherwise, so a query needs that setting or a new roster. `init` says so. Another default would raise the noise of existing federations.
-2. The path from the last seal to a reader takes 1.1 to 2.7 s in the main job, and is the largest part that the product controls.
-3. Combined summaries [can lose time](performance/combined-summaries.md) where national links are much faster than regional ones. Shares still pass through the national leader.
-4. Query and evaluation results have only a JSON link in the dashboard. An evaluated file becomes its task's version 0, so every reader can download it.
-5. `bench` knows neither tasks nor changing groups, and still uses the shared `http.token` on several hosts.
-6. [Flaky tests](testing/flaky-tests.md): four loaded runs of the `cli` module found two more. Run the suite several times before a release, also with `-Dnareva.test.maxDelayMillis=300`.
-
 ## Checked
 
-Independent model testers [checked recorded histories](reviews/final-history-check.md) with tasks, combined summaries, readers and a large model, and [followed the guides from the package and upgraded formats 1 to 4](reviews/testing-guides-and-upgrades.md).
-A model reviewer [read the new privacy and authentication code and the changed checkers](reviews/review-queries-and-identities.md). They fixed a privacy defect in the evaluation of own models, shares that concurrent commands could overcommit, and a launcher that wrote relative paths to the wrong directory.
-Of the regression cases, 103 hold and `known/18-power-loss` fails as expected, at `fbb156a4` and `9c6543c1`.
-
-On `eb539ad0`, after which only Markdown changed, `.ci/run` passed in under 15 minutes on a loaded machine. With the same product code, the history scenarios `tasks`, `mixed`, `restores` and `key_holders` passed, and caught every planted error.
-So did the five `federation_cases.py`. The five outage cases of a lost region or majority ended with every site, no wasted release and no operator.
+- Of the 104 cases of earlier releases, 103 hold and `known/18-power-loss` fails as expected, at `74c5792d`. `site/1` first had to deliver its export by a rename. Thirty case lines of the worst fixed bugs hold with the last product code; the other fixed cases held when their fixes landed.
+- The recorded histories `mixed` and `readers` passed at `74c5792d`, and caught every planted error.
+- **The history `tasks` fails.** Its checker does not know that an evaluation's models now get 403, and reports those files under P1, R2 and R3; only the first reports of each rule were read. It also reports C7: the three sites that had lost their ledgers were left out once the tasks had taken the whole cap. That fits the known overcharge after a lost ledger, but was not confirmed. Teach the checker the 403, have that checked, and run it again.
+- A model tester upgraded 278 versions and a query of 0.5.0 on real processes, and the audit passed. CI opens stored federations of formats 1 to 5.
+- `PayloadsTest.entryWhosePayloadIsLostDoesNotStopTheGroup` failed once at a load of 80. It assumed that the first replica has the longest log, and now uses the leader, with the same assertions.
 
 ## Not run
 
-- The Helm chart under a kubelet, the image under an OCI runtime, a memory limit that the kernel enforces, and 64-bit Arm.
+- With five years of history: 36 regions, 1,000 rosters, `backup`, `audit`, an emptied national replica and a whole national recovery. 5,000 real rounds, and a round with 2,000 or 5,000 sites. `limits/4` and `limits/5` themselves.
+- The cases of the open bugs, on this code. Most controls. The history scenarios other than those above.
+- The audit of an evaluation that 0.5.0 wrote, and Spark's interval types.
+- The whole suite on 2 cores. The Helm chart under a kubelet, the image under an OCI runtime, an enforced memory limit, and 64-bit Arm.
 - A real Flower client, a GPU, and a real hospital's OMOP or FHIR export.
-- The whole suite on 2 cores. Six timing-sensitive modules and the newest federation tests passed there.
-- The one-machine workloads of 110,000,000 and 1,000,000,000 values on the final code, and a checked history of the latter. Five runs of `overload.json`.
-- Tasks during the loss of the whole national group, and 12 of the 27 fault cases of combined summaries. A disk lost during a change of a group's voters.
-- Three workloads whose expectations changed from a refused region to a standby: `default-timeouts`, `long-regional-outage` and `forwarded-shares`.
-- Many new tests were not seen to fail without their fixes, and few gains were measured change by change.
+- The workloads of 110,000,000 and 1,000,000,000 values, `default-timeouts`, `long-regional-outage` and `forwarded-shares`, and most fault cases of combined summaries.
+- Some new tests were not seen to fail without their fixes; their journal entries or commits do not always say which.

@@ -302,12 +302,14 @@ class PayloadsTest {
   @Test
   void entryWhosePayloadIsLostDoesNotStopTheGroup() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
-      cluster.nodes.forEach(Node::stop);
-      Node holder = cluster.nodes.getFirst();
+      // The leader stops last, so that no peer has a later entry and can replace the appended one.
+      Node holder = cluster.awaitLeader();
+      cluster.getOthers(holder).forEach(Node::stop);
+      holder.stop();
       TestLogs.appendEntries(
           holder.getDirectory(), EntryFormat.encode(USE_COMMAND.getBytes(UTF_8), -1), 1);
       holder.start();
-      cluster.nodes.get(1).start();
+      cluster.getOthers(holder).getFirst().start();
 
       assertThat(cluster.commit("later").state.getCommands()).contains(USE_COMMAND);
       assertThat(holder.group.hasAllPayloads()).isFalse();
