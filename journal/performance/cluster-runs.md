@@ -103,3 +103,10 @@ A contribution cost its site 5.6 CPU seconds, and its region 5.1.
 
 Do regions that add each other's summaries shorten the path from the last seal to a reader, and does `transformer.json` then meet 200 s at its own period? [Where the time goes](where-the-time-goes.md) has these runs, which used 950 core-hours.
 Without a national failover, the last summary followed the last seal by 3 to 9 s in `transformer.json`, where 65 s had been the worst case, and by 0.7 to 1.4 s in `all-hospitals.json`.
+
+## The busy region
+
+One machine cannot give each replica its own cores and links, so these need several:
+
+1. Where does `main.json`'s time go at `04a57a09`, and again after the changes to the busy region? The layout has 95 hosts: 5 national of 8 cores with 20 ms of delay, 54 regional of 4, 35 for sites of 8, and the runner.
+2. How long does the largest region take if its leader has a third of its CPU, and a region of 500 with a failover? Three regional hosts of 4 cores and a few site hosts answer that.
