@@ -128,3 +128,39 @@ On the same hosts, round 1 then took 185 s instead of 302. **That gain cannot be
 | `main-degraded.json`, 12 s | Sites that share a host train until 3 to 5 s, and a paused leader of the largest region makes it send again. | Last receipts at 8.6 to 13.4 s |
 | `all-hospitals.json`, 15 s | Probably the slowest of 80 shared regional hosts. A host for each of the 900 replicas needs more cores than were available. | 90% of the regions finish by 11 s |
 | One machine | [The disk, then a flat CPU profile](waiting-sites.md) | 22 GB of fsynced writes a round |
+
+## Before the work on the busy region, at `04a57a09`
+
+`main.json` ran once with a period of 25 s on 95 hosts: 5 national of 8 cores with 20 ms of delay, 54 regional of 4, 35 for sites of 8, and the runner.
+The rounds took **9.0, 9.8, 8.5, 8.0 and 8.1 s**, against the limit of 7.1. On another set of such hosts, `d9bc8913` had needed 13.9, 23.9 and 9.7 s. No change explains that difference: this set had no starved leader.
+
+| Phase, s from the opening, rounds 1 to 3 | Half | 90% | Last |
+| --- | --- | --- | --- |
+| Sites have masked and paid | 1.0, 0.8, 0.7 | 1.3, 1.0, 1.0 | 2.5, 1.8, 1.1 |
+| Sites have reserved | 1.6, 1.4, 1.3 | 1.7, 1.4, 1.4 | 2.9, 2.0, 1.7 |
+| Sites have receipts | 4.7, 4.0, 3.8 | 6.9, 6.4, 6.0 | 7.6, 7.7, 7.1 |
+| Regions offer their sums | 6.2, 5.9, 5.9 | 6.8, 6.1, 6.3 | 7.5, 8.7, 7.5 |
+| A reader has it | | | 9.0, 9.8, 8.5 |
+
+From the reservation to the receipt, the median site took 2.5 to 3.1 s, and the slowest 1% at least 4.8 to 5.6 s.
+
+| Round 2 until 90% have receipts: the median host; the highest | Computing | Stolen | A task waits for a core | For the disk | Sent, MB/s |
+| --- | --- | --- | --- | --- | --- |
+| Sites | 20; 24% | 0; 20% | 6; 14% | 1; 2% | 31; 35 |
+| Regions | 22; 50% | 2; 22% | 12; 40% | 1; 2% | 24; 111 |
+| National | 13; 23% | 0; 6% | 3; 11% | 0; 1% | 0; 6 |
+
+The last were the same four stragglers of the region of 133 in every round. Its leader sent 100 to 120 MB/s to one follower, and their chunks queued in that stream.
+
+**That rate is the network's, and not the code's.** Plain TCP was timed between three regional hosts, with 30 or 32 connections from the sites' hosts:
+
+| Route, one run each | 2,475 MB on one set of hosts, s | 1,200 MB on another, s |
+| --- | --- | --- |
+| To the leader only | 5.7 | 4.5 |
+| And on to one follower; to the other instead | 20.7 | 9.7; 5.3 |
+| And half to each follower | | 3.6 |
+| A third to each replica, and on to the next; on to both | | 3.5; 2.0 |
+| Half to each of two replicas, and on to the other | | 11.2 |
+| From the sites to two replicas at once | | 3.6 |
+
+On the first set, a region of 500 sends those 2,475 MB. It took 25.4 s, and 29.1 s with a failover. A region of 133 took 7.1 to 7.8 s, 8.7 to 8.8 s with a failover, and 12.1 to 15.5 s when a real-time task took two thirds of each core of its leader, which kept the leadership.
