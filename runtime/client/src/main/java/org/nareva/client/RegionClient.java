@@ -76,7 +76,10 @@ public final class RegionClient implements Upstream {
                   @Override
                   public void handleView(RoundView view) throws InterruptedException {
                     search.recordView(view);
-                    if (!group.isObsolete()) {
+                    if (group.isObsolete()) {
+                      // Closes the former group's client, whose leader may keep this stream open.
+                      var _ = getClient();
+                    } else {
                       followAssignment(view.getRound(), view.getAssignment());
                     }
                     if (view.getRound() == 0 || isAssignee(group, view.getAssignment())) {

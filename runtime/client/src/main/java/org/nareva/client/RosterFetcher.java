@@ -7,6 +7,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +39,24 @@ final class RosterFetcher {
 
   /** Starts a fetch if {@code status} shows a higher version. Does not block. */
   void observeStatus(Replica replica, ReplicaStatus status) {
-    if (lacksRoster(status.getRosterVersion()) && fetchesInFlight.add(replica)) {
+    if (lacksRoster(status.getRosterVersion())) {
+      startFetch(replica);
+    }
+  }
+
+  /**
+   * Starts a fetch if a newer roster may have caused the refusal. Nothing else would show that
+   * roster, since a refusal has no roster version and a known leader is not probed. Does not block.
+   */
+  void observeRefusal(Replica replica, RefusedException refusal) {
+    if (refusal.getReason() == Reason.ROUND_NOT_READY
+        || refusal.getReason() == Reason.UNAUTHORIZED) {
+      startFetch(replica);
+    }
+  }
+
+  private void startFetch(Replica replica) {
+    if (fetchesInFlight.add(replica)) {
       Thread.startVirtualThread(
           () -> {
             try {

@@ -11,6 +11,7 @@ import org.nareva.client.ReplicaCall.Target;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.RoundView;
+import org.nareva.transport.Refusals;
 
 /** One {@code Subscribe} stream on one route. An overdue acknowledgement starts probes. */
 final class SubscriptionCall {
@@ -53,6 +54,10 @@ final class SubscriptionCall {
                   checkAcknowledgement(), Duration.ofNanos(nextReportNanos - System.nanoTime())));
         }
       }
+    } catch (StatusException failure) {
+      Refusals.find(failure)
+          .ifPresent(refusal -> rosters.observeRefusal(target.replica(), refusal));
+      throw failure;
     }
   }
 

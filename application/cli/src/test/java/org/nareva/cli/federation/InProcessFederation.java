@@ -31,6 +31,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -107,6 +108,9 @@ final class InProcessFederation implements AutoCloseable {
 
   /** API calls fail while this holds for their method's name. */
   volatile Predicate<String> isMethodBlocked = _ -> false;
+
+  /** Receives the method's name of each API call, after its admission and before its handler. */
+  volatile Consumer<String> callListener = _ -> {};
 
   /** Replaces each response of a server, except in a subscription. */
   volatile UnaryOperator<Object> responseFilter = response -> response;
@@ -428,6 +432,7 @@ final class InProcessFederation implements AutoCloseable {
         RandomDelays.delayNode();
         Member caller = Callers.getCaller();
         String method = call.getMethodDescriptor().getBareMethodName();
+        callListener.accept(method);
         BooleanSupplier isBlocked =
             () ->
                 isLinkCut.test(server, caller)
