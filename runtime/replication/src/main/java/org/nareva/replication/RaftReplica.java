@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.function.CheckedFunction;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.consensus.EntryFormat;
 import org.nareva.replication.consensus.PayloadHooks;
@@ -20,6 +21,7 @@ import org.nareva.replication.consensus.StaleMarker;
 import org.nareva.replication.payloads.BlobStore;
 import org.nareva.replication.payloads.PayloadBacklog;
 import org.nareva.replication.payloads.PayloadMaintenance;
+import org.nareva.replication.payloads.PayloadRelay;
 import org.nareva.replication.payloads.PayloadService;
 import org.nareva.replication.payloads.PushBarrier;
 import org.nareva.replication.payloads.ReplicatedPayloads;
@@ -110,10 +112,17 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
     if (application.mayRecoverCommands() && new StaleMarker(config.dataDirectory()).isPresent()) {
       store.startQuarantine();
     }
-    var payloadService = new PayloadService(store);
+    // A leader pushes instead, and an accepted payload is on a majority.
+    var relay =
+        new PayloadRelay(store, network, id -> !node.isLeader() && !backlog.isUsedByState(id));
+    var payloadService = new PayloadService(store, relay);
     handlers.put(PeerMethod.LIST_PUSHES, _ -> barrier.listPushes());
     handlers.put(PeerMethod.GET_PAYLOAD_STATUS, payloadService::handleStatus);
-    handlers.put(PeerMethod.PUSH_PAYLOAD, createPushHandler(payloadService));
+    handlers.put(
+        PeerMethod.PUSH_PAYLOAD, createPushHandler(payloadService::handleInOrder, payloadService));
+    handlers.put(
+        PeerMethod.RELAY_PAYLOAD,
+        createPushHandler(payloadService::handleRelayInOrder, payloadService::handleRelay));
     handlers.put(PeerMethod.READ_PAYLOAD, payloadService::handleRead);
     handlers.put(
         PeerMethod.FETCH_ALL_PAYLOADS,
@@ -129,7 +138,9 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
   }
 
   /** A refused disk deletes nothing and is about to be replaced, so it stores no copy. */
-  private PeerNetwork.Handler createPushHandler(PayloadService service) {
+  private PeerNetwork.Handler createPushHandler(
+      CheckedFunction<ByteBuffer, byte @Nullable [], IOException> inOrderHandler,
+      PeerNetwork.Handler handler) {
     return new PeerNetwork.Handler() {
       @Override
       public byte @Nullable [] handleInOrder(ByteBuffer request) throws IOException {
@@ -137,12 +148,12 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
         if (refusal.isPresent()) {
           throw new IOException(refusal.get());
         }
-        return service.handleInOrder(request);
+        return inOrderHandler.apply(request);
       }
 
       @Override
       public byte[] handle(ByteBuffer request) throws IOException {
-        return service.handle(request);
+        return handler.handle(request);
       }
     };
   }

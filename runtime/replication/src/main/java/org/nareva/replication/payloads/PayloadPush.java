@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.nareva.replication.Futures;
 import org.nareva.replication.Monitors;
 import org.nareva.replication.NotLeaderException;
@@ -49,6 +50,9 @@ final class PayloadPush {
   private final boolean expectsDirectCopies;
   private final long createdNanos = System.nanoTime();
   private final Map<PeerClient, Long> lastPushNanos = new ConcurrentHashMap<>();
+
+  /** Selects the replica to which a target relays the payload, or returns an empty id. */
+  volatile Function<PeerClient, String> relaySelector = _ -> "";
 
   // Guarded by this object's monitor.
   private final Map<PeerClient, Long> storedLengths = new HashMap<>();
@@ -219,6 +223,7 @@ final class PayloadPush {
             offset,
             (int) (end - offset),
             gapTimeout,
+            relaySelector.apply(peer),
             lastPushNanos.getOrDefault(peer, createdNanos));
     lastPushNanos.put(peer, System.nanoTime());
     return reply.thenApply(status -> recordStatus(peer, status, end));
