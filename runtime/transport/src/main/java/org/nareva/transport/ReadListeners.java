@@ -7,6 +7,7 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
+import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
 import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
@@ -14,6 +15,8 @@ import java.net.SocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 
 /**
  * Reports the bytes that arrive on a server's connections. On a slow link, one message of an upload
@@ -28,12 +31,14 @@ public final class ReadListeners implements ServerInterceptor {
   ReadListeners() {}
 
   /**
-   * Runs {@code listener} at most every 100 ms while bytes arrive from the current caller, until
-   * its connection closes. It must not block. A relay's connection has many callers, and gets none.
+   * Gives {@code listener} the number of new bytes from the current caller, at most every 100 ms
+   * and until its connection closes. It must not block. A relay's connection has many callers, and
+   * gets none.
    */
-  public static void setListener(Runnable listener) {
+  public static void setListener(LongConsumer listener) {
     ReadHandler handler = HANDLER.get();
     if (handler != null) {
+      handler.byteCount.set(0);
       handler.listener = listener;
     }
   }
@@ -71,15 +76,19 @@ public final class ReadListeners implements ServerInterceptor {
   }
 
   private final class ReadHandler extends ChannelInboundHandlerAdapter {
-    volatile Runnable listener = () -> {};
+    volatile LongConsumer listener = _ -> {};
+    final AtomicLong byteCount = new AtomicLong();
     private long nextReportNanos = System.nanoTime();
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       long now = System.nanoTime();
+      if (message instanceof ByteBuf bytes) {
+        byteCount.addAndGet(bytes.readableBytes());
+      }
       if (now - nextReportNanos >= 0 && HeartbeatSender.isBulkRead(message)) {
         nextReportNanos = now + MIN_INTERVAL_NANOS;
-        listener.run();
+        listener.accept(byteCount.getAndSet(0));
       }
       context.fireChannelRead(message);
     }

@@ -113,7 +113,7 @@ final class Uploads {
       previous.sendRefusal(new RefusedException(Reason.BUSY, "superseded by a newer upload"));
     }
     if (!isCopy) {
-      ReadListeners.setListener(stream::recordActivity);
+      ReadListeners.setListener(_ -> stream.recordActivity());
     }
     stream.response.request(replica.tier == Tier.NATIONAL ? SUMMARY_READ_AHEAD_COUNT : 1);
     return stream;
