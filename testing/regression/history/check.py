@@ -18,7 +18,7 @@ import sys
 
 from reader_checks import check_readers
 from signatures import parse_message, verify_signed_record
-from task_checks import check_task_results, check_task_spend, check_task_versions
+from task_checks import check_task_results, check_task_spend, check_task_versions, list_withheld_files
 
 from cluster import CAP, FLOOR_FRACTION, ROUND_WINDOW, compute_slot_count
 
@@ -530,6 +530,22 @@ def check_reads(history):
         (command["t"], number) for command in list_publications(history) if (number := parse_saved_number(command))
     ]
     get_highest = create_running_maximum(observations)
+    withheld_files = list_withheld_files(history["version"])
+    offer_times = {event["task"]: event["t"] for event in history["task_offered"]}
+
+    def is_correct_refusal(event):
+        """A read of `latest` gets 403 only if a withheld version can have been the latest during that read."""
+        if event["status"] != 403 or not event["body"].startswith('{"reason":"POLICY_VIOLATION"'):
+            return False
+        if event["selector"] != "latest":
+            return (event["selector"], event.get("name")) in withheld_files
+        return any(
+            name == event.get("name")
+            and number >= get_highest(event["start"])
+            and offer_times[versions[number]["task"]] < event["t"]
+            for number, name in withheld_files
+        )
+
     approvals = sorted(
         (number, version["approved_version"]) for number, version in versions.items() if "approved_version" in version
     )
@@ -581,6 +597,13 @@ def check_reads(history):
             yield "P5 stale_read", event["t"], f"{label} gave {sorted(numbers)} after {highest}"
         elif event["status"] == 200 and (selector, name) in existing_files and selector not in numbers:
             yield "R2 wrong_file", event["t"], label
+        candidates = {number for number in numbers if number >= highest} if selector == "latest" else {selector}
+        if (
+            (event["status"] == 200 or event["status"] == 404 and selector != "latest" and selector <= highest)
+            and candidates
+            and all((number, name) in withheld_files for number in candidates)
+        ):
+            yield "T12 evaluated_model_served", event["t"], f"{label} gave {event['status']}, expected 403"
         if event["status"] == 200 and event["etag"] not in (None, f'"{event["sha"]}"') and "chain" not in event:
             yield "R3 wrong_etag", event["t"], label
         if (
@@ -600,8 +623,10 @@ def check_reads(history):
                 f"{label} after {highest}: {event['body']}",
             )
     for event in history["read"] + history["file"]:
-        if event["status"] not in (0, 200) and (
-            event["status"] not in (404, 503) or not event["body"].startswith('{"reason":')
+        if (
+            event["status"] not in (0, 200)
+            and not is_correct_refusal(event)
+            and (event["status"] not in (404, 503) or not event["body"].startswith('{"reason":'))
         ):
             yield (
                 "R2 undocumented_error",
@@ -612,6 +637,7 @@ def check_reads(history):
         if (
             not event["is_expected"]
             and event["status"] not in (0, 503)
+            and not is_correct_refusal(event)
             and not (event["status"] == 404 and event["selector"] in lost_numbers)
         ):
             yield (

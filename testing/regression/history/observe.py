@@ -18,6 +18,7 @@ import traceback
 from contextlib import closing, suppress
 
 from signatures import parse_message
+from task_checks import list_withheld_files
 
 from cluster import ROUND_WINDOW
 
@@ -222,6 +223,8 @@ class Observer:
         if status == 200 and selector != "latest" and (selector, name) not in self.fetched_files:
             self.fetched_files.add((selector, name))
             self.record_content(selector, name, body, digest)
+        elif status == 403 and (selector, name) in list_withheld_files(list(self.versions.values())):
+            self.fetched_files.add((selector, name))
         return status, body
 
     def record_content(self, number, name, body, digest):
@@ -280,6 +283,7 @@ class Observer:
             ("latest", "GET", {"Range": f"bytes={first}-", "If-Range": etag}, (206, body[first:])),
             ("latest", "GET", {"Range": f"bytes={first}-"}, (200, body)),
         ):
+            start = self.cluster.get_time()
             status, content, response_headers = self.cluster.send_read(
                 node, f"{self.path_prefix}/{selector}/weights", 20, method, headers
             )
@@ -289,6 +293,9 @@ class Observer:
                 is_expected = status == expected[0] and expected[1] in (None, content)
             self.cluster.record(
                 "conditional_read",
+                start=start,
+                name="weights",
+                body=content[:200].decode("latin-1") if status >= 400 else "",
                 node=node.name,
                 selector=selector,
                 request=f"{method} {headers}",

@@ -4,7 +4,7 @@ import datetime
 import re
 
 from reader_checks import list_reader_errors
-from task_checks import list_task_errors
+from task_checks import list_task_errors, list_withholding_errors
 
 from cluster import compute_slot_count
 
@@ -192,6 +192,7 @@ def list_planted_errors(history):
             entry for entry in errors["check_rounds"] if entry[0] != "C11 opened_after_budget_end"
         ]
         errors |= list_task_errors(history, add_event)
+        errors["check_reads"] += list_withholding_errors(history, add_event)
     if history["token_read"]:
         errors |= list_reader_errors(history, add_event)
     for check_name, entries in errors.items():

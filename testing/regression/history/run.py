@@ -25,6 +25,7 @@ import scenarios
 import standby_scenarios  # noqa: F401  (registers its scenarios)
 import task_scenarios  # noqa: F401  (registers its scenario)
 from observe import Observer
+from task_checks import list_withheld_files
 
 from cluster import Cluster
 from harness.scenario import enter_namespaces
@@ -40,11 +41,16 @@ def record_final_state(cluster, observer):
     for _ in range(3):
         observer.fetch_history()
 
+    withheld_files = list_withheld_files(list(observer.versions.values()))
+
     def read_all_files(node):
         unreadable = []
         for number, files in sorted(observer.record_files.items()):
             for name in ["record"] if number in observer.lost_numbers else ["record", *files]:
-                if len(unreadable) < 5 and all(observer.read_file(node, number, name)[0] != 200 for _ in range(2)):
+                expected_status = 403 if (number, name) in withheld_files else 200
+                if len(unreadable) < 5 and all(
+                    observer.read_file(node, number, name)[0] != expected_status for _ in range(2)
+                ):
                     unreadable.append([number, name])
         cluster.record("final_read", node=node.name, unreadable=unreadable)
 

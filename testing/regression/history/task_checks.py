@@ -9,6 +9,20 @@ from cluster import CAP, list_records
 HALF_WIDTH_FACTOR = 3.5
 
 
+def list_withheld_files(versions):
+    """Returns (number, name) of the models in each evaluation's version 0 and in its restored copies, which get 403."""
+    versions = [version for version in versions if version["task"].startswith("evaluation-")]
+    originals = {version["task"]: version["artifacts"] for version in versions if not version["task_version"]}
+    return {
+        (version["version"], name)
+        for version in versions
+        for name in ("weights", "optimizer_state")
+        if not version["task_version"]
+        or version["origin"] == "restored"
+        and version["artifacts"][name] == originals.get(version["task"], {}).get(name)
+    }
+
+
 def list_paid_releases(history):
     """A release that never left a site, and whose ledger entry was lost, disclosed nothing and is omitted."""
     sent, lost = history.list_sent_payloads(), {event["node"] for event in history["disk_lost"]}
@@ -143,6 +157,34 @@ def check_task_results(history):
         listed_sites = {entry["site"] for entry in versions.get(task, {}).get("contributions", ())}
         for detail in list_result_errors(event["result"], history.setup["sites"], listed_sites):
             yield "T11 wrong_result", event["t"], f"{task}: {detail}"
+
+
+def list_withholding_errors(history, add_event):
+    """Returns entries for check_reads: a withheld file that is served, and a 403 for anything else."""
+    number, files = 10**6, {"weights": {"sha256": "planted"}}
+    evaluation = [
+        add_event("task_offered", task="evaluation-planted", t=10**5),
+        add_event(
+            "version", task="evaluation-planted", version=number, task_version=0, hash="planted", artifacts=files
+        ),
+    ]
+    read = {"node": "planted", "start": 10**6, "selector": number, "name": "weights", "sha": "planted", "etag": None}
+    refusal = {**read, "status": 403, "body": '{"reason":"POLICY_VIOLATION"'}
+    later_read = add_event("client_read", start=10**5, t=10**5, version=number + 1, error=None)
+    conditional = {**refusal, "selector": "latest", "request": "planted", "is_expected": False}
+    return [
+        (rule, *evaluation, *changes)
+        for rule, *changes in (
+            ("T12 evaluated_model_served", add_event("file", read, status=200)),
+            ("T12 evaluated_model_served", add_event("file", read, status=200, selector="latest")),
+            ("R2 undocumented_error", add_event("file", refusal, selector=0)),
+            ("R2 undocumented_error", add_event("file", refusal, name="record")),
+            ("R2 undocumented_error", add_event("file", refusal, body='{"reason":"OTHER"')),
+            ("R2 undocumented_error", add_event("file", refusal, selector="latest"), later_read),
+            ("R2 undocumented_error", add_event("file", refusal, selector="latest", start=-1, t=-1)),
+            ("R3 wrong_conditional_response", add_event("conditional_read", conditional), later_read),
+        )
+    ]
 
 
 def list_task_errors(history, add_event):
