@@ -40,7 +40,7 @@ public final class Roster {
 
   /**
    * A region's headers must fit one 4 MiB log command, and its shares for one key holder one 64 MiB
-   * request. A site adds under 700 bytes to the first and under 10 KB to the second.
+   * request. A site adds under 835 bytes to the first and under 10 KB to the second.
    */
   static final int MAX_REGION_SITES = 5_000;
 

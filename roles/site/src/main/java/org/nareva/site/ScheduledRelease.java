@@ -91,7 +91,12 @@ final class ScheduledRelease implements AutoCloseable {
           PlatformTask.call(
               () ->
                   builder.writePayload(
-                      update, draw.spec(), draw.totalSpent(), draw.taskSpent(), listener));
+                      update,
+                      draw.spec(),
+                      draw.totalSpent(),
+                      draw.taskSpent(),
+                      draw.otherTasks(),
+                      listener));
       site.listener().accept(new SiteEvent.ReleaseDrawn(round));
       PlatformTask.run(() -> builder.verifyPayload(header, draw.spec()));
       return header;

@@ -4,6 +4,7 @@ import org.nareva.documents.RoundSpec;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.TaskSplit;
 import org.nareva.protocol.v1.Version;
 import org.nareva.site.ledger.LedgerEntry;
 
@@ -28,7 +29,7 @@ public sealed interface SiteAction {
    * Train from {@code model}, draw a release whether or not that succeeds, and commit its header
    * with {@code totalSpent} to the ledger under a valid grant.
    */
-  record Draw(RoundSpec spec, BlobRef model, long totalSpent, long taskSpent)
+  record Draw(RoundSpec spec, BlobRef model, long totalSpent, long taskSpent, TaskSplit otherTasks)
       implements SiteAction {}
 
   /**

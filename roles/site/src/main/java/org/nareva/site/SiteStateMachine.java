@@ -197,7 +197,11 @@ public final class SiteStateMachine {
     }
     RoundSpec spec = verifySpec(view.getSpec(), progress.round(), model);
     return new SiteAction.Draw(
-        spec, model, ledger.totalSpent() + spec.getCost(), getTaskSpent(ledger) + spec.getCost());
+        spec,
+        model,
+        ledger.totalSpent() + spec.getCost(),
+        getTaskSpent(ledger) + spec.getCost(),
+        ledger.taskSpends().getOtherTasks(roster));
   }
 
   private long getTaskSpent(LedgerState ledger) {

@@ -26,6 +26,7 @@ import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SiteShares;
+import org.nareva.protocol.v1.TaskSplit;
 import org.nareva.tensors.SegmentPool;
 
 /** Turns a release into a payload and its signed header. */
@@ -53,12 +54,18 @@ public final class ReleaseBuilder {
    */
   public Signed writePayload(
       RoundedUpdate update, RoundSpec spec, long totalSpent, Listener listener) throws IOException {
-    return writePayload(update, spec, totalSpent, totalSpent, listener);
+    return writePayload(
+        update, spec, totalSpent, totalSpent, TaskSplit.getDefaultInstance(), listener);
   }
 
   /** {@code taskSpent} is the part of {@code totalSpent} that counts toward the spec's task. */
   public Signed writePayload(
-      RoundedUpdate update, RoundSpec spec, long totalSpent, long taskSpent, Listener listener)
+      RoundedUpdate update,
+      RoundSpec spec,
+      long totalSpent,
+      long taskSpent,
+      TaskSplit otherTasks,
+      Listener listener)
       throws IOException {
     var secrets = new ReleaseSecrets(spec, update, ReleaseSecrets.drawEntropy());
     String siteId = config.getSelf().id();
@@ -73,6 +80,7 @@ public final class ReleaseBuilder {
             .setTotalSpent(totalSpent)
             .setTaskId(spec.getRoster().getTaskId())
             .setTaskSpent(taskSpent == totalSpent ? 0 : taskSpent)
+            .setOtherTasks(otherTasks)
             .setDelta(config.getPolicy().budget().delta());
     try (PayloadFile file = outbox.createPayload(spec.getRound())) {
       MaskKey key = secrets.createKey();
