@@ -12,4 +12,4 @@ A site's backup into an earlier federation's directory was also suspected of pru
 
 **Tests.** `OutdatedBackupTest.currentSnapshotIsJudgedByItsOwnRoster`, `BackupFaultsTest.unreadableSnapshotFileIsSkippedOnlyWithANamedSnapshot`.
 
-**Not fixed.** With an old installed roster and no server up, `restore` cannot tell an outdated snapshot from one of a group that never changed.
+**Not fixable in `restore`.** With an old installed roster and no server up, its inputs are the same for an outdated snapshot and for one of a group that never changed. Refusing both would bring back the first row above. Nothing is lost: the group [fetches the roster](../replication/rollback-across-a-growth.md) before its first mark, and `status` then names the outdated log and the remedy. Test: `MembershipTest.logWhoseVotersHaveLeftNamesThatCause`.

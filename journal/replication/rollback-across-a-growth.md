@@ -9,13 +9,13 @@
 | Ask the replicas that the roster lists | The fence already does, but the old roster lists no new one. |
 | Compare with the watermark before the election | It shows that entries are missing, but not who has them. A group that has really lost them must continue. It also needs the tier above. |
 | Fetch the roster when the leader finds the watermark missing | Too late: the three have marks and entries of a new term, so the history check refuses the new replicas' disks. Undoing that needs another history check, and its model. Not built. |
-| Take no mark until the tier above has answered | It would close the gap. But no region could restart and serve its models during a national outage, nor the national group its numbered versions without key holders. Not built. |
-| Fetch the roster, with a timeout, before the first mark of a whole group | Chosen. |
+| Take no mark until the tier above has answered | It would close the gap. But no region could restart and serve its models during a national outage, nor the national group its numbered versions without key holders. Chosen in the end: a wait is better than a loss. |
+| Fetch the roster, with a timeout, before the first mark of a whole group | Tried first. The entries were still lost if the tier above was silent, as in a start of all tiers at once. |
 
-**Fix.** If no peer has a mark, a replica fetches the roster from the key holders or the national replicas, and probes again. It then lists the new replicas, waits for them, and answers no peer that lists fewer.
+**Fix.** If no peer has a mark, a replica fetches the roster from 3 key holders or a national majority, and probes again. Until they answer it takes no mark, and `status` says so. It then lists the new replicas, waits for them, and answers no peer that lists fewer.
 
-**Cost.** One exchange at the restart of a whole group, of up to 3 s for each of the replica's keys if a server above hangs. A replica that joins a running group, and a group of one, make none.
+**Cost.** A group of several replicas that restarts as a whole serves no numbered version until the tier above answers. Training needs that tier anyway. A replica that joins a running group, and a group of one, do not wait.
 
-**Still open.** If the tier above does not answer in that time, the three cannot tell this start from an ordinary one, and the entries are lost as before. That includes a start of all tiers at once.
+**Limit.** If the servers that answer are rolled back as well, they have no newer roster to give.
 
-**Tests.** `MembershipTest.allOldDisksFromBeforeTheGrowthLoseNoEntry`, in which a replica can now fetch the roster, and `allOldDisksThatCannotFetchTheRosterLoseNoEntry`, which is expected to fail.
+**Tests.** `MembershipTest.allOldDisksFromBeforeTheGrowthLoseNoEntry` and `allOldDisksThatCannotFetchTheRosterLoseNoEntry`.

@@ -124,7 +124,7 @@ final class ReplicaProcess extends AggregatorGrpc.AggregatorImplBase {
         groupId,
         selfId,
         () -> ids,
-        () -> {},
+        () -> true,
         getAddress.apply(selfId),
         getAddress,
         Files.createDirectories(config.getDataDirectory().resolve(groupId)),

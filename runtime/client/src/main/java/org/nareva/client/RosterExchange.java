@@ -1,5 +1,6 @@
 package org.nareva.client;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.grpc.Channel;
 import io.grpc.Context;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -95,8 +97,10 @@ public record RosterExchange(NodeConfig config, Duration timeout) {
             .toList());
   }
 
-  /** Runs {@link #exchangeWithServer} for all {@code servers} at once, and ignores failures. */
-  public void exchangeWithServers(List<Member> servers) throws InterruptedException {
+  /** Runs {@link #exchangeWithServer} for all {@code servers} at once, and counts the successes. */
+  @CanIgnoreReturnValue
+  public int exchangeWithServers(List<Member> servers) throws InterruptedException {
+    var successCount = new AtomicInteger();
     List<Thread> threads = new ArrayList<>();
     for (Member server : servers) {
       threads.add(
@@ -104,6 +108,7 @@ public record RosterExchange(NodeConfig config, Duration timeout) {
               () -> {
                 try {
                   var _ = exchangeWithServer(server);
+                  successCount.incrementAndGet();
                 } catch (RefusedException e) {
                   LOGGER.debug("cannot exchange rosters with {}", server.id(), e);
                 } catch (RuntimeException e) {
@@ -118,6 +123,7 @@ public record RosterExchange(NodeConfig config, Duration timeout) {
     } finally {
       threads.forEach(Thread::interrupt);
     }
+    return successCount.get();
   }
 
   /** Returns the newest active roster of this node and of {@code servers}, and stores nothing. */

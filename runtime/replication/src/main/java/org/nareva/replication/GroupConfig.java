@@ -17,7 +17,7 @@ import javax.net.ssl.X509ExtendedTrustManager;
  *
  * @param replicaIds the replicas that the group should have now. The leader changes the voters to
  *     them, which needs a majority of the old and of the new ones to stay.
- * @param replicaIdsRefresher runs once before a whole group restarts
+ * @param replicaIdsRefresher must succeed once before a whole group restarts
  * @param dialAddress the address at which this replica reaches a peer; never stored or shared
  * @param trustManager must admit this group's replicas only; open connections consult it too
  */
@@ -35,8 +35,8 @@ public record GroupConfig(
   /** Updates {@code replicaIds} from a source that no rollback of the group's disks affects. */
   @FunctionalInterface
   public interface ReplicaIdsRefresher {
-    /** Must have a timeout, and returns normally if the source is unreachable. */
-    void refreshIds() throws InterruptedException;
+    /** Returns false if the source does not answer within a timeout. */
+    boolean refreshIds() throws InterruptedException;
   }
 
   /**

@@ -292,6 +292,11 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
   }
 
   @Override
+  public Optional<String> findWaitCause() {
+    return node.findWaitCause();
+  }
+
+  @Override
   public Watermarks getWatermarks() {
     return node.getWatermarks();
   }

@@ -66,6 +66,9 @@ public interface ReplicaGroup extends AutoCloseable {
    */
   Optional<String> findRefusal();
 
+  /** Returns why this starting replica has no leader although its peers answer, with the remedy. */
+  Optional<String> findWaitCause();
+
   /** Returns the voters of this replica's log, which the leader changes to the listed replicas. */
   Voters getVoters();
 

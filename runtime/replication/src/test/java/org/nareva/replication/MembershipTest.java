@@ -208,9 +208,6 @@ class MembershipTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the old disks agree on the old voters, and no roster names a new replica",
-      withExceptions = MultipleFailuresError.class)
   void allOldDisksThatCannotFetchTheRosterLoseNoEntry() throws Exception {
     verifyRollbackAcrossGrowth(/* canFetchRoster= */ false);
   }
@@ -226,16 +223,44 @@ class MembershipTest {
       cluster.nodes.forEach(Node::stop);
       for (Node node : old) {
         node.rollBackDisk();
-        node.publishedIds = canFetchRoster ? Optional.of(node.listedIds) : Optional.empty();
+        node.publishedIds = Optional.of(node.listedIds);
+        node.canFetchRoster = canFetchRoster;
         node.listedIds = old.stream().map(each -> each.id).toList();
       }
       for (Node node : cluster.nodes) {
         node.start();
       }
+      if (!canFetchRoster) {
+        waitUntil(() -> old.stream().allMatch(node -> node.group.findWaitCause().isPresent()));
+        assertRemainsTrue(
+            () -> old.stream().allMatch(node -> node.group.findLeaderId().isEmpty()),
+            TestCluster.ELECTION_WINDOW);
+        old.forEach(node -> node.canFetchRoster = true);
+      }
 
-      List<String> commands = cluster.commit("later").state.getCommands();
+      assertThat(cluster.commit("later").state.getCommands()).contains("confirmed");
+    }
+  }
 
-      assertSoftly(softly -> softly.assertThat(commands).contains("confirmed"));
+  @Test
+  void logWhoseVotersHaveLeftNamesThatCause() throws Exception {
+    try (var cluster = TestCluster.start(directory, 3)) {
+      var _ = cluster.commit("backed up");
+      cluster.nodes.forEach(Node::stop);
+      List<Node> listed = List.of(cluster.nodes.getFirst(), cluster.addNode(), cluster.addNode());
+      cluster.listReplicas(listed);
+      for (Node node : listed) {
+        node.start();
+      }
+
+      waitUntil(() -> listed.getFirst().group.findWaitCause().isPresent());
+      assertThat(listed.getFirst().group.findWaitCause().orElseThrow())
+          .contains("before a change of the replicas");
+
+      listed.getFirst().stop();
+      listed.getFirst().wipeDisk();
+      listed.getFirst().start();
+      waitUntil(() -> listed.stream().allMatch(node -> node.group.isReady()));
     }
   }
 

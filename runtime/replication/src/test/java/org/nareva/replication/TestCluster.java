@@ -57,8 +57,10 @@ public final class TestCluster implements AutoCloseable {
     /** The replicas in this node's roster. */
     volatile List<String> listedIds = List.of();
 
-    /** The replicas in the roster of the tier above, if this node can fetch it. */
+    /** The replicas in the roster of the tier above, if those differ. */
     volatile Optional<List<String>> publishedIds = Optional.empty();
+
+    volatile boolean canFetchRoster = true;
 
     volatile ReplicaGroup group;
     volatile TestState state;
@@ -114,8 +116,12 @@ public final class TestCluster implements AutoCloseable {
     }
 
     /** A replica passes a fetched roster to its peers, as an aggregator does. */
-    private void fetchRoster() {
+    private boolean fetchRoster() {
+      if (!canFetchRoster) {
+        return false;
+      }
       publishedIds.ifPresent(ids -> nodes.forEach(node -> node.listedIds = ids));
+      return true;
     }
 
     void stop() {

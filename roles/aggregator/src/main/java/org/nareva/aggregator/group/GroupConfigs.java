@@ -1,6 +1,7 @@
 package org.nareva.aggregator.group;
 
 import java.time.Duration;
+import java.util.List;
 import org.nareva.client.RosterExchange;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
@@ -38,13 +39,16 @@ final class GroupConfigs {
             peer -> peer.role() == self.role() && peer.group().equals(self.group())));
   }
 
-  /** The tier above stores the group's watermark, and has the roster of each change of voters. */
-  private static void fetchRoster(NodeConfig config) throws InterruptedException {
+  /**
+   * The tier above stores the group's watermark, and has the roster of each change of voters.
+   * Returns whether enough of it has answered to include a server with that roster.
+   */
+  private static boolean fetchRoster(NodeConfig config) throws InterruptedException {
     Roster roster = config.getRoster();
-    new RosterExchange(config, EXCHANGE_TIMEOUT)
-        .exchangeWithServers(
-            config.getSelf().role() == Role.NATIONAL
-                ? roster.getKeyHolders()
-                : roster.getReplicas(Roster.NATIONAL_GROUP));
+    boolean isNational = config.getSelf().role() == Role.NATIONAL;
+    List<Member> servers =
+        isNational ? roster.getKeyHolders() : roster.getReplicas(Roster.NATIONAL_GROUP);
+    return new RosterExchange(config, EXCHANGE_TIMEOUT).exchangeWithServers(servers)
+        > (isNational ? servers.size() - Roster.KEY_THRESHOLD : servers.size() / 2);
   }
 }

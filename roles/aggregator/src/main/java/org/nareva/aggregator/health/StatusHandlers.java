@@ -147,6 +147,7 @@ public final class StatusHandlers {
         .findRefusal()
         .ifPresent(
             cause -> status.setJoinRefusal(cause).addFailedSteps("join its group: " + cause));
+    replica.group.findWaitCause().ifPresent(cause -> status.addFailedSteps("start: " + cause));
     for (LeaderStep step : getReportedSteps()) {
       if (health.hasFailed(step)) {
         status.addFailedSteps(step.getDescription(replica.tier));

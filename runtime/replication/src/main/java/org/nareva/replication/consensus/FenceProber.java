@@ -1,5 +1,6 @@
 package org.nareva.replication.consensus;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -39,6 +40,11 @@ import org.slf4j.LoggerFactory;
 final class FenceProber {
   private static final Logger LOGGER = LoggerFactory.getLogger(FenceProber.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration REFRESH_RETRY_DELAY = Duration.ofMillis(500);
+  private static final String REFRESH_FAILURE =
+      "all replicas have restarted, and too few servers of the tier above answer to confirm that"
+          + " the roster lists no others; start 3 key holders for the national group, or a national"
+          + " majority for a region";
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final GroupConfig config;
@@ -50,6 +56,7 @@ final class FenceProber {
   private FenceProbe probe;
   private byte[] probeRequest;
   private boolean hasRefreshedIds;
+  private volatile boolean hasRefreshFailed;
   private long lastWarningNanos = System.nanoTime();
 
   FenceProber(GroupConfig config, PeerNetwork network, Supplier<Voters> voters) {
@@ -86,6 +93,23 @@ final class FenceProber {
 
   Optional<String> findRefusal() {
     return Optional.ofNullable(refusal);
+  }
+
+  /** Returns why a group without a leader cannot elect one, if this replica can tell. */
+  Optional<String> findWaitCause() {
+    if (fence.mark() == null) {
+      return hasRefreshFailed ? Optional.of(REFRESH_FAILURE) : Optional.empty();
+    }
+    Voters current = voters.get();
+    Set<String> listedIds = new TreeSet<>(config.replicaIds().get());
+    return current.ids().isEmpty()
+            || Sets.intersection(current.ids(), listedIds).size() >= current.getMajority()
+        ? Optional.empty()
+        : Optional.of(
+            ("its log is from before a change of the replicas, with the voters %s, and the roster"
+                    + " lists %s. If no other replica has a later log, move its data directory away"
+                    + " and start it again")
+                .formatted(new TreeSet<>(current.ids()), listedIds));
   }
 
   /** Answers a peer's request with {@code report}, whatever this replica's own fence says. */
@@ -141,9 +165,13 @@ final class FenceProber {
       Optional<Map<String, Report>> reports = probe.finishPass();
       if (reports.isPresent()) {
         if (mayHaveOutdatedIds(reports.get())) {
-          config.replicaIdsRefresher().refreshIds();
-          hasRefreshedIds = true;
+          hasRefreshedIds = config.replicaIdsRefresher().refreshIds();
+          hasRefreshFailed = !hasRefreshedIds;
           probe = new FenceProbe(config.getOtherIds());
+          if (hasRefreshFailed) {
+            logUnanswered(new IOException(REFRESH_FAILURE));
+            Thread.sleep(REFRESH_RETRY_DELAY);
+          }
         } else {
           checkReports(reports.get(), ownReport);
         }
@@ -161,6 +189,7 @@ final class FenceProber {
    */
   private boolean mayHaveOutdatedIds(Map<String, Report> peerReports) {
     return !hasRefreshedIds
+        && fence.mark() == null
         && !peerReports.isEmpty()
         && peerReports.values().stream().allMatch(report -> report.mark() == null);
   }

@@ -362,6 +362,10 @@ public final class RaftNode implements AutoCloseable {
   }
 
   /** Returns why the {@link HistoryCheck} keeps this replica out of its group. */
+  public Optional<String> findWaitCause() {
+    return ready || findLeaderId().isPresent() ? Optional.empty() : prober.findWaitCause();
+  }
+
   public Optional<String> findRefusal() {
     return prober.findRefusal();
   }

@@ -295,7 +295,7 @@ class PeerNetworkTest {
                 "group",
                 id,
                 () -> List.of("client", "server", "third"),
-                () -> {},
+                () -> true,
                 serverAddress,
                 _ ->
                     InetSocketAddress.createUnresolved(
