@@ -163,7 +163,7 @@ public final class AggregatorNode implements AutoCloseable {
         replica.tier == Tier.NATIONAL
             ? new Dashboard(replica.config, new ReplicaDashboardSource(files, replica))
             : null;
-    var access = new ReaderAccess(replica.config, readers);
+    var access = new ReaderAccess(replica.config, readers, replica.recovery::getEverWaivedIds);
     closers.push(access::close);
     closers.push(
         ReadApi.start(

@@ -57,8 +57,8 @@ public final class ReaderExchange implements AutoCloseable {
 
   /**
    * Calls all {@code servers} at once, and returns the list that each then stores, by id. Omits
-   * those that fail. The store is current once 5 key holders or a current replica have answered.
-   * One thread at a time may call.
+   * those that fail. The store is current once 5 current key holders or a current replica have
+   * answered. One thread at a time may call.
    */
   @CanIgnoreReturnValue
   public Map<String, ReaderSet> exchangeLists(List<Member> servers) throws InterruptedException {
@@ -89,7 +89,7 @@ public final class ReaderExchange implements AutoCloseable {
     for (Member server : servers) {
       ReaderSet list = listsById.get(server.id());
       if (list != null && server.role() == Role.KEY_HOLDER) {
-        holderCount++;
+        holderCount += list.getIsCurrent() ? 1 : 0;
         list.getEntriesList().stream()
             .filter(entry -> !store.getList().hasEntry(entry))
             .distinct()
@@ -140,6 +140,8 @@ public final class ReaderExchange implements AutoCloseable {
 
   /** Merges and returns the server's list. */
   private ReaderSet sendEntries(Member server, List<Signed> entries) {
+    boolean isCurrent =
+        store.isCurrent(); // Read first, so that it describes the list that is sent.
     ReaderList local = store.getList();
     ReaderSet reply =
         ReadersGrpc.newBlockingStub(
@@ -147,7 +149,11 @@ public final class ReaderExchange implements AutoCloseable {
             .withDeadlineAfter(timeout)
             .withMaxInboundMessageSize(MAX_REPLY_SIZE)
             .exchangeReaders(
-                ReaderSet.newBuilder().setDigest(local.getDigest()).addAllEntries(entries).build());
+                ReaderSet.newBuilder()
+                    .setDigest(local.getDigest())
+                    .setIsCurrent(isCurrent)
+                    .addAllEntries(entries)
+                    .build());
     mergeInMemory(reply.getEntriesList(), ReaderList.trustsSender(config.getSelf(), server));
     return reply.getDigest().equals(local.getDigest())
         ? local.toMessage().toBuilder().setIsCurrent(reply.getIsCurrent()).build()

@@ -23,11 +23,20 @@ public final class ReaderService extends ReadersGrpc.ReadersImplBase {
   public void exchangeReaders(ReaderSet request, StreamObserver<ReaderSet> response) {
     Member caller =
         Callers.require(member -> member.role() == Role.OPERATOR || member.role().isAggregator());
+    if (caller.role() == Role.REGION) {
+      store.requestConfirmation(); // The caller may be the last region that this replica needs.
+    }
     // Read first, so that the reply's list is at least the confirmed one.
     boolean isCurrent = store.isCurrent();
     ReaderList list;
     try {
       list = store.mergeEntries(request.getEntriesList(), caller);
+      if (store.isHolder()
+          && caller.role() == Role.NATIONAL
+          && request.getIsCurrent()
+          && list.getDigest().equals(request.getDigest())) {
+        store.markCurrent();
+      }
     } catch (UncheckedIOException e) {
       throw new RefusedException(
           Reason.STORAGE_FAILURE, "cannot store the readers: " + e.getCause());

@@ -9,12 +9,15 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.ReaderList;
+import org.nareva.config.Role;
 import org.nareva.protocol.v1.ReaderSet;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.storage.DurableFiles;
@@ -31,6 +34,7 @@ public final class ReaderStore {
   private volatile ReaderList list;
   private ReaderList storedList;
   private final CountDownLatch confirmation = new CountDownLatch(1);
+  private final Semaphore confirmationRequests = new Semaphore(0);
 
   private ReaderStore(NodeConfig config, @Nullable Path file, ReaderList list) {
     this.config = config;
@@ -50,8 +54,12 @@ public final class ReaderStore {
   public static ReaderStore open(NodeConfig server) throws IOException {
     Path file = server.getDataDirectory().resolve(FILE_NAME);
     try {
-      return new ReaderStore(
-          server, file, ReaderList.parseStored(ReaderSet.parseFrom(Files.readAllBytes(file))));
+      ReaderSet stored = ReaderSet.parseFrom(Files.readAllBytes(file));
+      var store = new ReaderStore(server, file, ReaderList.parseStored(stored));
+      if (store.isHolder() && stored.getIsCurrent()) {
+        store.confirmation.countDown();
+      }
+      return store;
     } catch (NoSuchFileException | InvalidProtocolBufferException _) {
       return new ReaderStore(server, file, ReaderList.EMPTY);
     }
@@ -63,7 +71,8 @@ public final class ReaderStore {
 
   /**
    * Returns whether the list has every confirmed revocation. That is unknown after a start, since
-   * the disk may be old or empty. A later revocation is confirmed only once this node has it.
+   * the disk may be old or empty. A later revocation is confirmed only once this node has it. At a
+   * key holder, returns whether the list was current at any time since the disk was empty.
    */
   public boolean isCurrent() {
     return confirmation.getCount() == 0;
@@ -74,8 +83,31 @@ public final class ReaderStore {
     return confirmation.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
 
-  void markCurrent() {
+  /** Ends the next or the current {@link #awaitConfirmationRequest}, unless the list is current. */
+  public void requestConfirmation() {
+    if (!isCurrent() && confirmationRequests.availablePermits() == 0) {
+      confirmationRequests.release();
+    }
+  }
+
+  public void awaitConfirmationRequest(Duration timeout) throws InterruptedException {
+    var _ = confirmationRequests.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /**
+   * Declares the list {@link #isCurrent current}.
+   *
+   * @throws UncheckedIOException if a key holder cannot store that
+   */
+  public synchronized void markCurrent() {
+    if (!isCurrent() && isHolder()) {
+      writeList(/* isCurrent= */ true);
+    }
     confirmation.countDown();
+  }
+
+  boolean isHolder() {
+    return config.getSelf().role() == Role.KEY_HOLDER;
   }
 
   /**
@@ -97,14 +129,20 @@ public final class ReaderStore {
       next.listChanges().stream()
           .filter(change -> !previous.hasEntry(change.signed()))
           .forEach(change -> LOGGER.info("{}: {}", config.getSelf().id(), change));
-      try {
-        DurableFiles.createDirectories(config.getDataDirectory());
-        DurableFiles.write(file, next.toMessage().toByteArray());
-      } catch (IOException e) {
-        throw new UncheckedIOException("cannot write " + file, e);
-      }
-      storedList = next;
+      writeList(isHolder() && isCurrent());
     }
     return next;
+  }
+
+  private void writeList(boolean isCurrent) {
+    try {
+      DurableFiles.createDirectories(config.getDataDirectory());
+      DurableFiles.write(
+          Objects.requireNonNull(file),
+          list.toMessage().toBuilder().setIsCurrent(isCurrent).build().toByteArray());
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write " + file, e);
+    }
+    storedList = list;
   }
 }

@@ -180,8 +180,9 @@ final class InProcessFederation implements AutoCloseable {
         ReaderChange.signAddition(
             signer, "test", token, List.of(ReaderScope.values()), Instant.EPOCH);
     for (Member holder : roster.getKeyHolders()) {
-      ReaderStore.open(directory.loadNode(holder.id()))
-          .mergeEntries(List.of(addition.signed()), signer.getSelf());
+      ReaderStore store = ReaderStore.open(directory.loadNode(holder.id()));
+      store.mergeEntries(List.of(addition.signed()), signer.getSelf());
+      store.markCurrent();
     }
   }
 

@@ -14,7 +14,6 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -31,6 +30,7 @@ import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.ReaderChange;
 import org.nareva.config.ReaderScope;
+import org.nareva.protocol.v1.ReaderSet;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.storage.DurableFiles;
 
@@ -153,10 +153,46 @@ class ReaderAccessTest {
       assertThat(fetchStatusOnceConfirmed(id, revoked)).isEqualTo(401);
       assertThat(fetchStatusOnceConfirmed(id, active)).isEqualTo(200);
     }
-    byte[] currentList = Files.readAllBytes(getReadersFile(NATIONAL_ID));
+    List<Signed> currentEntries = readList(NATIONAL_ID).getEntriesList();
     for (String id : listHolderIds()) {
-      waitUntil(() -> Arrays.equals(Files.readAllBytes(getReadersFile(id)), currentList));
+      waitUntil(() -> readList(id).getEntriesList().equals(currentEntries));
     }
+  }
+
+  @Test
+  void emptiedKeyHoldersConfirmNoListWhileTheRegionsAreDown() throws Exception {
+    startServers();
+    String active = addReader("active", "status");
+    String revoked = addReader("revoked", "status");
+    byte[] oldList = Files.readAllBytes(getReadersFile(NATIONAL_ID));
+    runSuccessfully("reader", "revoke", operator, "revoked");
+    for (String id : Iterables.concat(REPLICA_IDS, listHolderIds())) {
+      federation.stopNode(id);
+    }
+    federation.deleteData(listHolderIds());
+    Files.write(getReadersFile(NATIONAL_ID), oldList);
+
+    federation.startKeyHolders();
+    startReplica(NATIONAL_ID);
+    assertThat(fetchStatus(NATIONAL_ID, STATUS_PATH, revoked)).isEqualTo(503);
+
+    // The holders now store the old list, which must not confirm it after a restart.
+    federation.stopNode(NATIONAL_ID);
+    startReplica(NATIONAL_ID);
+    assertThat(fetchStatus(NATIONAL_ID, STATUS_PATH, revoked)).isEqualTo(503);
+
+    startReplica(REGIONAL_ID);
+    assertThat(fetchStatusOnceConfirmed(NATIONAL_ID, revoked)).isEqualTo(401);
+    for (String id : listHolderIds()) {
+      waitUntil(() -> readList(id).getIsCurrent());
+    }
+
+    for (String id : Iterables.concat(REPLICA_IDS, listHolderIds())) {
+      federation.stopNode(id);
+    }
+    federation.startKeyHolders();
+    startReplica(NATIONAL_ID);
+    assertThat(fetchStatusOnceConfirmed(NATIONAL_ID, active)).isEqualTo(200);
   }
 
   @Test
@@ -317,6 +353,9 @@ class ReaderAccessTest {
     for (String id : REPLICA_IDS) {
       startReplica(id);
     }
+    for (String id : REPLICA_IDS) {
+      assertThat(fetchStatusOnceConfirmed(id, "unknown")).isEqualTo(401);
+    }
   }
 
   private List<String> listHolderIds() {
@@ -354,6 +393,10 @@ class ReaderAccessTest {
 
   private String addReader(String name, String scopes) {
     return runSuccessfully("reader", "add", operator, name, "--scope", scopes).strip();
+  }
+
+  private ReaderSet readList(String id) throws IOException {
+    return ReaderSet.parseFrom(Files.readAllBytes(getReadersFile(id)));
   }
 
   private Path getReadersFile(String id) {

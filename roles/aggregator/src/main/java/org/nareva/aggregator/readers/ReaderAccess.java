@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.ReaderStore;
 import org.nareva.config.NodeConfig;
@@ -38,12 +39,13 @@ public final class ReaderAccess implements AutoCloseable {
   private final Cache<String, Boolean> recentLogLines =
       CacheBuilder.newBuilder().expireAfterWrite(Duration.ofHours(1)).build();
 
-  public ReaderAccess(NodeConfig config, ReaderStore store) {
+  /** {@code waivedIds} supplies the regions whose data an operator has accepted to lose. */
+  public ReaderAccess(NodeConfig config, ReaderStore store, Supplier<Set<String>> waivedIds) {
     this.config = config;
     this.store = store;
     sync =
         config.getHttp().requiresToken() || config.getSelf().role() == Role.NATIONAL
-            ? new ReaderSync(config, store)
+            ? new ReaderSync(config, store, waivedIds)
             : null;
   }
 
@@ -63,9 +65,7 @@ public final class ReaderAccess implements AutoCloseable {
       return Decision.UNKNOWN_TOKEN;
     }
     if (!sync.confirmList()) {
-      throw new RefusedException(
-          Reason.BUSY,
-          "since its start, this replica has confirmed its readers with neither 5 key holders nor a confirmed replica");
+      throw new RefusedException(Reason.BUSY, sync.describeWait());
     }
     Optional<ReaderChange> reader = store.getList().findReader(tokenHash, config.getRoster());
     if (reader.isEmpty()) {

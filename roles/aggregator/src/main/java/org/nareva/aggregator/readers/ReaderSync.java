@@ -4,17 +4,20 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.nareva.client.ReaderExchange;
 import org.nareva.client.ReaderStore;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.ReaderList;
 import org.nareva.config.Role;
+import org.nareva.config.Roster;
 
 /**
  * Confirms this replica's readers after its start, and then repairs missed changes: its own, and at
@@ -24,31 +27,80 @@ final class ReaderSync implements AutoCloseable {
   private static final Duration INTERVAL = Duration.ofSeconds(10);
   private static final Duration MIN_INTERVAL = Duration.ofSeconds(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_ATTEMPT_COUNT = 5;
 
   private final NodeConfig config;
   private final ReaderStore store;
   private final CountDownLatch firstExchange = new CountDownLatch(1);
-  private final Semaphore retryRequests = new Semaphore(0);
+  private final Supplier<Set<String>> waivedIds;
   private final Thread thread;
 
-  ReaderSync(NodeConfig config, ReaderStore store) {
+  /** The servers whose lists this process has merged. */
+  private final Set<String> answeredIds = ConcurrentHashMap.newKeySet();
+
+  ReaderSync(NodeConfig config, ReaderStore store, Supplier<Set<String>> waivedIds) {
+    this.waivedIds = waivedIds;
     this.config = config;
     this.store = store;
     thread = Thread.startVirtualThread(this::runExchanges);
   }
 
-  /** Returns whether the list is {@link ReaderStore#isCurrent current}, after trying once more. */
+  /** Returns whether the list is {@link ReaderStore#isCurrent current}, after further attempts. */
   boolean confirmList() throws InterruptedException {
     firstExchange.await();
-    if (!store.isCurrent()) {
-      retryRequests.release();
+    for (int count = 0; count < MAX_ATTEMPT_COUNT && !store.isCurrent(); count++) {
+      store.requestConfirmation();
+      var _ = store.awaitCurrent(MIN_INTERVAL);
     }
-    return store.awaitCurrent(TIMEOUT.dividedBy(2));
+    return store.isCurrent();
+  }
+
+  /** Returns what a replica whose list is not current waits for. */
+  String describeWait() {
+    return isNational() && hasHolderQuorum()
+        ? "fewer than 5 key holders have kept the readers, so a majority of each of the groups %s must answer"
+            .formatted(listSilentGroups())
+        : "since its start, this replica has confirmed its readers with neither 5 key holders nor a confirmed replica";
+  }
+
+  private boolean isNational() {
+    return config.getSelf().role() == Role.NATIONAL;
+  }
+
+  private boolean hasHolderQuorum() {
+    return config.getRoster().getKeyHolders().stream().filter(this::hasAnswered).count()
+        >= Roster.KEY_THRESHOLD;
+  }
+
+  private boolean hasAnswered(Member server) {
+    return answeredIds.contains(server.id()) || server.id().equals(config.getSelf().id());
+  }
+
+  private List<String> listSilentGroups() {
+    Roster roster = config.getRoster();
+    return Stream.concat(Stream.of(Roster.NATIONAL_GROUP), roster.getRegionIds().stream())
+        .filter(id -> !waivedIds.get().contains(id))
+        .filter(
+            id ->
+                roster.getReplicas(id).stream().filter(this::hasAnswered).count()
+                    <= roster.getReplicas(id).size() / 2)
+        .toList();
+  }
+
+  /**
+   * Emptied key holders cannot confirm a list. Every replica stores a confirmed revocation, so a
+   * majority of each group stands in for them.
+   */
+  private void confirmWithAllGroups() throws InterruptedException {
+    if (isNational() && !store.isCurrent() && hasHolderQuorum() && listSilentGroups().isEmpty()) {
+      store.markCurrent();
+      exchangeLists(listServers(server -> server.role() == Role.KEY_HOLDER));
+    }
   }
 
   private void runExchanges() {
     Member self = config.getSelf();
-    boolean isNational = self.role() == Role.NATIONAL;
+    boolean isNational = isNational();
     Predicate<Member> isHolder = server -> server.role() == Role.KEY_HOLDER;
     Predicate<Member> isTrusted = server -> ReaderList.trustsSender(self, server);
     // Key holders admit no regional replica.
@@ -59,12 +111,17 @@ final class ReaderSync implements AutoCloseable {
       // After the loss of the national group and of the key holders, only the regions have the
       // list.
       exchangeLists(listServers(canConfirm.or(_ -> isNational)));
+      confirmWithAllGroups();
       firstExchange.countDown();
       while (!store.isCurrent()) {
         Thread.sleep(MIN_INTERVAL);
-        var _ = retryRequests.tryAcquire(INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
-        var _ = retryRequests.drainPermits();
+        store.awaitConfirmationRequest(INTERVAL);
         exchangeLists(listServers(canConfirm));
+        if (isNational && !store.isCurrent() && hasHolderQuorum()) {
+          exchangeLists(
+              listServers(server -> server.role() == Role.REGION && !hasAnswered(server)));
+          confirmWithAllGroups();
+        }
       }
       while (true) {
         Thread.sleep(INTERVAL);
@@ -92,7 +149,7 @@ final class ReaderSync implements AutoCloseable {
   /** Keeps no connection, since each national replica would hold one for every regional replica. */
   private void exchangeLists(List<Member> servers) throws InterruptedException {
     try (var exchange = new ReaderExchange(config, store, TIMEOUT)) {
-      exchange.exchangeLists(servers);
+      answeredIds.addAll(exchange.exchangeLists(servers).keySet());
     }
   }
 

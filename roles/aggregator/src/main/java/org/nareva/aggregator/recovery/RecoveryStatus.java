@@ -31,6 +31,7 @@ public final class RecoveryStatus {
   private final ReplicaGroup group;
   private final AppliedState applied;
   private final Set<String> waivedIds = ConcurrentHashMap.newKeySet();
+  private final Set<String> everWaivedIds = ConcurrentHashMap.newKeySet();
 
   private volatile @Nullable Claim claim;
   private volatile boolean hasConfirmedTerm;
@@ -121,6 +122,12 @@ public final class RecoveryStatus {
     }
     waivedIds.addAll(waiver.getRegionIdsList());
     waivedIds.addAll(waiver.getReplicaIdsList());
+    everWaivedIds.addAll(waiver.getRegionIdsList());
+  }
+
+  /** Returns the regions that any recovery of this process was told to omit. */
+  public Set<String> getEverWaivedIds() {
+    return Set.copyOf(everWaivedIds);
   }
 
   /** Returns the regions and national replicas whose data an operator accepts to lose. */

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -93,7 +94,7 @@ class FileServingTest {
     api =
         ReadApi.start(
             config,
-            new ReaderAccess(config, ReaderStore.open(config)),
+            new ReaderAccess(config, ReaderStore.open(config), Set::of),
             versions,
             files,
             null,
