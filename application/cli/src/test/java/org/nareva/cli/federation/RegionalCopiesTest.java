@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.client.Blobs;
 import org.nareva.config.Member;
 import org.nareva.protocol.v1.BlobRef;
@@ -88,6 +87,27 @@ class RegionalCopiesTest {
   }
 
   @Test
+  void newLeaderCountsNoSilentRegionAsACopy() throws Exception {
+    startFederation();
+    federation.stopNode("region-0-replica-0");
+    federation.stopNode("region-1-replica-0");
+    publishModels(6);
+    federation.awaitLeaderStatus(status -> status.getUndercopiedVersionsList().contains(6L));
+    federation.startNode("region-1-replica-0");
+    federation.awaitLeaderStatus(status -> status.getUndercopiedVersionsCount() == 0);
+    // This commit follows the one that counts the six versions as copied.
+    publishModels(1);
+
+    federation.stopNode(NATIONAL_ID);
+    federation.stopNode("region-1-replica-0");
+    federation.deleteData(List.of("region-1-replica-0"));
+    federation.startNode("region-1-replica-0");
+    federation.startNode(NATIONAL_ID);
+
+    awaitTwoCopies("region-1", "region-2");
+  }
+
+  @Test
   void nationalReplicaIsReadyOnlyWithTheRecoveredFiles() throws Exception {
     federation = new InProcessFederation(directory, List.of(8), 3, 1);
     startServers();
@@ -119,9 +139,6 @@ class RegionalCopiesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A running leader does not record the loss, so readiness waits for the file",
-      withExceptions = AssertionError.class)
   void fileThatNoNodeHasKeepsNoRestartedReplicaUnready() throws Exception {
     federation = new InProcessFederation(directory, List.of(8), 3, 1);
     String lostName =
@@ -165,6 +182,7 @@ class RegionalCopiesTest {
     }
     waitUntil(() -> federation.getAggregator(followerId).getStatus().getReady());
     assertThat(copies).noneMatch(Files::exists);
+    waitUntil(() -> federation.getLatestVersion().getLostVersionsList().equals(List.of(1L)));
   }
 
   private void startFederation() throws Exception {

@@ -218,10 +218,7 @@ public final class CopyAuditor {
     }
 
     private int countSilentCopies(int number) {
-      return (int)
-          silentIds.stream()
-              .filter(id -> knownCopies.isPresumedStored(id, number, regionIds))
-              .count();
+      return (int) silentIds.stream().filter(id -> knownCopies.isStored(id, number)).count();
     }
 
     /** A region that has not taken the version's record is probably down, and is asked last. */

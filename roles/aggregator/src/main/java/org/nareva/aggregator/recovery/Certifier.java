@@ -106,7 +106,7 @@ public final class Certifier {
     if (current == null || !replica.recovery.isConfirmed()) {
       return actions;
     }
-    if (invalidVersions.hasNewRejection(state)) {
+    if (invalidVersions.hasNewRejection(state) || recovery.canRecordLoss(state)) {
       replica.recovery.revokeConfirmation();
       return actions;
     }

@@ -94,7 +94,8 @@ public final class NationalRecovery {
     }
     invalidVersions.discardRejected();
     // A replica that has been running has repaired its files, or asks its peers when it needs one.
-    boolean checksFiles = isRestart || replica.getState().getRecovery().getInProgress();
+    boolean checksFiles =
+        isRestart || replica.getState().getRecovery().getInProgress() || files.hasUnrecordedLoss();
     if (checksFiles) {
       replica.recovery.revokeConfirmation();
       replica.recovery.setProgress("checking the files of every version");
@@ -132,6 +133,13 @@ public final class NationalRecovery {
           Math.max(finish.getUsedRound(), before.getRound().getNumber()) + 1);
     }
     return epoch;
+  }
+
+  /** Returns whether a recovery should record a lost file now. It would refuse an open round. */
+  boolean canRecordLoss(GroupState state) {
+    return files.hasUnrecordedLoss()
+        && !Rounds.isInProgress(state.getRound())
+        && ServedVersions.isServed(state, Chains.countVersions(state) - 1L);
   }
 
   /** Returns whether the empty holders of the last claim are still receiving the others' state. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.copies.RegionClients;
 import org.nareva.aggregator.copies.RegionalCopies;
@@ -47,6 +48,11 @@ public final class FileRepair implements AutoCloseable {
   private final RegionalCopies regionalCopies;
   private final Thread retryThread;
 
+  /** Whether a fetch has failed since the last search for lost files. */
+  private final AtomicBoolean hasAbsentFile = new AtomicBoolean();
+
+  private volatile boolean hasUnrecordedLoss;
+
   public FileRepair(LocalReplica replica, VersionDeriver deriver, RegionClients regions) {
     this.replica = replica;
     this.deriver = deriver;
@@ -62,6 +68,7 @@ public final class FileRepair implements AutoCloseable {
    * @return the nodes that may have a missing file. Unless there is none, the check is incomplete.
    */
   public Set<String> checkVersions() throws IOException, InterruptedException {
+    hasUnrecordedLoss = false;
     regionalCopies.discardListings();
     Set<Long> lostNumbers = new HashSet<>();
     Chains.listVersions(replica.getState())
@@ -74,6 +81,11 @@ public final class FileRepair implements AutoCloseable {
       }
     }
     return Set.of();
+  }
+
+  /** Returns whether this leader must run {@link #checkVersions}, since no node has some file. */
+  public boolean hasUnrecordedLoss() {
+    return hasUnrecordedLoss;
   }
 
   /**
@@ -114,6 +126,9 @@ public final class FileRepair implements AutoCloseable {
     }
     if (!replica.getPayloads().contains(id)) {
       regionalCopies.fetchFile(Blobs.toRef(id));
+    }
+    if (!replica.getPayloads().contains(id)) {
+      hasAbsentFile.set(true);
     }
   }
 
@@ -223,12 +238,15 @@ public final class FileRepair implements AutoCloseable {
       while (true) {
         backoff.sleep();
         GroupState state = replica.getState();
-        if (state.getRecovery().getMissingVersionsCount() == 0) {
+        boolean isLeader = replica.group.isLeader();
+        hasUnrecordedLoss &= isLeader;
+        if (state.getRecovery().getMissingVersionsCount() == 0
+            && !(isLeader && hasAbsentFile.get())) {
           backoff.reset();
           continue;
         }
         // No replica would endorse the record of a loss that has ended.
-        if (replica.group.isLeader()
+        if (isLeader
             && !state.getRecovery().getInProgress()
             && ServedVersions.isServed(state, Chains.countVersions(state) - 1L)) {
           retryVersions(state.getRecovery().getMissingVersionsList());
@@ -239,11 +257,31 @@ public final class FileRepair implements AutoCloseable {
     }
   }
 
+  /** A recovery stops training until each node has answered, so none starts while one is silent. */
+  private void searchForLosses() throws IOException, InterruptedException {
+    boolean hasLoss = false;
+    GroupState state = replica.getState();
+    for (int number = 0; number < Chains.countVersions(state); number++) {
+      regionalCopies.setNextVersion(number);
+      List<BlobRef> absentFiles = obtainFiles(StoredFiles.listVersionFiles(state, number));
+      if (!findPossibleHolders(absentFiles, /* includesRegions= */ true).isEmpty()) {
+        hasUnrecordedLoss = false;
+        return;
+      }
+      hasLoss |= !absentFiles.isEmpty() && RecoveryTransitions.hasFiles(replica.getState(), number);
+    }
+    hasUnrecordedLoss = hasLoss;
+    replica.applied.stateChanged.raise();
+  }
+
   private void retryVersions(List<Long> numbers) throws InterruptedException {
     regionalCopies.discardListings();
     try {
       for (long number : numbers) {
         var _ = repairVersion((int) number);
+      }
+      if (hasAbsentFile.getAndSet(false)) {
+        searchForLosses();
       }
     } catch (IOException | RuntimeException e) {
       replica.listener.accept(new AggregatorEvent.StepFailed("RecoverFile", e));
