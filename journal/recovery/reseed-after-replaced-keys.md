@@ -13,8 +13,8 @@
 
 **Fix.** [national-restore.md](../../docs/design/national-restore.md#empty-holders) has the rule. Each replica asks the holders itself. It requires 3 reports of a seeding, since 2 holders may lie.
 
-**Revoked keys count for nothing.** A revocation says that someone else may have the key, and with a majority of such keys one region could supply any history. If the record's majority needs a revoked key, the reseed waits, and `status` says why. A waiver then still loses those versions.
+**Revoked keys count for nothing.** A revocation says that someone else may have the key, and with a majority of such keys one region could supply any history. If the record's majority needs a revoked key, the reseed waits, and `status` says why. Nothing that the servers store can tell such a record from a forged one, so the root decides: `roster sign --adopt-record` lists its hash, which then stands in for the majority. That also covers keys that 0.5.0 replaced. The hash could have gone into the reseed order, but the holders have consumed that before the regions are asked, and a roster already reaches every replica.
 
 **Cost.** A roster grows by about 50 bytes for each national replica with each change of that group. Rosters of 0.5.0 have no list, so it starts with the keys that the first later roster replaces. During a reseed, replaced keys that were never revoked are trusted again.
 
-**Tests.** `SeedingTest.reseedAdoptsRecordsOfReplacedNationalKeys` and `reseedAdoptsNoRecordOfARevokedNationalKey`, `FormerNationalKeysTest`, and `reseed_after_rekey.py`. The first used to remove signatures from the regions' replies, and now replaces the key.
+**Tests.** `SeedingTest.reseedAdoptsRecordsOfReplacedNationalKeys` and `reseedAdoptsARecordOfARevokedNationalKeyOnlyIfTheRootNamesIt`, `FormerNationalKeysTest`, and `reseed_after_rekey.py`. The first used to remove signatures from the regions' replies, and now replaces the key.

@@ -31,6 +31,11 @@ public final class FormerNationalGroups {
         .anyMatch(keys -> countSigners(roster, keys, domain, signatures) > keys.size() / 2);
   }
 
+  /** Returns the hashes of the records for which the root's signature replaces a majority's. */
+  public static List<ByteString> listAdoptableHashes(Roster roster) {
+    return parseDocument(roster).getAdoptableRecordHashesList();
+  }
+
   private static long countSigners(
       Roster roster, Map<String, ByteString> keys, String domain, Map<String, Signed> signatures) {
     return keys.entrySet().stream()
@@ -66,11 +71,16 @@ public final class FormerNationalGroups {
             .collect(toMap(Member::id, Member::signingKey, (first, _) -> first)));
   }
 
-  /** Only a reseed and the root read them, so a {@link Roster} does not keep them parsed. */
   private static List<FormerNationalGroup> listGroups(Roster roster) {
+    return parseDocument(roster).getFormerNationalGroupsList();
+  }
+
+  /**
+   * Only a reseed and the root read these fields, so a {@link Roster} does not keep them parsed.
+   */
+  private static RosterDocument parseDocument(Roster roster) {
     try {
-      return RosterDocument.parseFrom(Signed.parseFrom(roster.toBytes()).getBody())
-          .getFormerNationalGroupsList();
+      return RosterDocument.parseFrom(Signed.parseFrom(roster.toBytes()).getBody());
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("verified roster " + roster.getVersion() + " is invalid", e);
     }

@@ -1,5 +1,6 @@
 package org.nareva.config;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,6 +54,16 @@ public final class RosterDraft {
   public void declareEmergency() {
     ConfigException.require(previous != null, "--emergency needs --from");
     additions.setIsEmergency(true);
+  }
+
+  /** Lets a reseed adopt the record with the hexadecimal {@code hash}, and its predecessors. */
+  public void allowAdoption(String hash) {
+    ConfigException.require(previous != null, "--adopt-record needs --from");
+    ConfigException.require(
+        hash.matches("\\p{XDigit}{64}"),
+        "--adopt-record is %s; expected 64 hexadecimal digits",
+        hash);
+    additions.addAdoptableRecordHashes(ByteString.fromHex(hash));
   }
 
   public void addMember(EnrolmentRequest request) {

@@ -63,6 +63,7 @@ final class RosterSigner {
             .addAllRootKeyRotations(rotation.stream().toList())
             .addAllRevocations(previous.getRevocations())
             .addAllFormerNationalGroups(FormerNationalGroups.listAfterChange(previous, nextMembers))
+            .addAllAdoptableRecordHashes(FormerNationalGroups.listAdoptableHashes(previous))
             .mergeFrom(additions);
     return sign(rootKey, document, nextSettings, nextMembers);
   }

@@ -9,6 +9,7 @@ import org.nareva.config.FormerNationalGroups;
 import org.nareva.config.Identity;
 import org.nareva.config.Role;
 import org.nareva.config.Roster;
+import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaSignature;
 import org.nareva.protocol.v1.Signed;
@@ -70,7 +71,7 @@ public final class VersionSignatures {
 
   /**
    * Returns whether a majority of a former national group signed {@code signed}, with keys that
-   * {@code roster} has not revoked.
+   * {@code roster} has not revoked, or {@code roster} itself lists the record as adoptable.
    *
    * @param minRosterVersion excludes the groups that this roster version had already replaced
    */
@@ -81,7 +82,9 @@ public final class VersionSignatures {
       signatures.putIfAbsent(signature.getReplicaId(), toSigned(signature, signed.getRecord()));
     }
     return Versions.parse(signed.getRecord()).getFederation().equals(roster.getFederation())
-        && FormerNationalGroups.hasMajority(roster, minRosterVersion, DOMAIN, signatures);
+        && (FormerNationalGroups.hasMajority(roster, minRosterVersion, DOMAIN, signatures)
+            || FormerNationalGroups.listAdoptableHashes(roster)
+                .contains(Hashes.compute(signed.getRecord())));
   }
 
   private static Signed toSigned(ReplicaSignature signature, ByteString record) {

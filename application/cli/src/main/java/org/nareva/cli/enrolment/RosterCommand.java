@@ -156,6 +156,14 @@ final class RosterCommand {
     List<String> removedRegionIds = new ArrayList<>();
 
     @Option(
+        names = "--adopt-record",
+        arity = "1..*",
+        paramLabel = "HASH",
+        description =
+            "Records that a reseed may adopt although their national keys no longer count.")
+    List<String> adoptableHashes = new ArrayList<>();
+
+    @Option(
         names = "--emergency",
         description =
             "Have it take effect at once and without a national leader. That refuses a round in progress.")
@@ -177,6 +185,7 @@ final class RosterCommand {
       if (isEmergency) {
         draft.declareEmergency();
       }
+      adoptableHashes.forEach(draft::allowAdoption);
       List<EnrolmentBatch> batches =
           additions.stream().filter(EnrolmentBatch::isBatchFile).map(EnrolmentBatch::read).toList();
       List<EnrolmentRequest> added =

@@ -33,6 +33,7 @@ import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Roster;
 import org.nareva.keyholder.KeyHolderNode;
+import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.CopiesGrpc;
 import org.nareva.protocol.v1.CopyVersionRequest;
 import org.nareva.protocol.v1.ReplicaStatus;
@@ -115,13 +116,29 @@ class SeedingTest {
   }
 
   @Test
-  void reseedAdoptsNoRecordOfARevokedNationalKey() throws Exception {
-    loseDisksAndReplaceKey(7, List.of("--revoke", NATIONAL_ID));
+  void reseedAdoptsARecordOfARevokedNationalKeyOnlyIfTheRootNamesIt() throws Exception {
+    Version served = loseDisksAndReplaceKey(7, List.of("--revoke", NATIONAL_ID));
 
     assertThat(runReseed("--timeout=5").err()).contains("the key holders store the order");
     waitUntil(
         () -> federation.getAggregator(NATIONAL_ID).getStatus().getRecoveryProgress(),
         progress -> progress.contains("no majority of unrevoked national keys has signed"));
+    String hash = Hashes.toHex(Hashes.compute(served.toByteString()));
+    assertThat(federation.getAggregator(NATIONAL_ID).getStatus().getRecoveryProgress())
+        .contains("record 1 with hash " + hash);
+
+    Path roster = directory.resolve("roster-3");
+    runSuccessfully(
+        List.of("roster", "sign", "--emergency", "--output=" + roster),
+        "--root-key=" + federation.directory.getRootKeyFile(),
+        "--from=" + directory.resolve("roster-2"),
+        "--adopt-record=" + hash);
+    runSuccessfully("roster", "publish", operator, roster, "--timeout=120");
+    assertThat(fetchLatestVersion()).isEqualTo(served);
+
+    federation.stopNode(NATIONAL_ID);
+    federation.startNode(NATIONAL_ID);
+    assertThat(fetchLatestVersion()).isEqualTo(served);
   }
 
   /**

@@ -1,16 +1,17 @@
 package org.nareva.aggregator.recovery;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,6 +37,7 @@ import org.nareva.config.Roster;
 import org.nareva.documents.HolderReports;
 import org.nareva.documents.VersionSignatures;
 import org.nareva.documents.Versions;
+import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.ChainHead;
 import org.nareva.protocol.v1.ChainPage;
@@ -59,8 +61,10 @@ final class Seeding {
   private final CheckpointClient holders;
   private final RegionClients regions;
 
-  /** The regions whose last record no unrevoked national majority has signed. For display only. */
-  private final Set<String> unverifiedIds = ConcurrentHashMap.newKeySet();
+  /**
+   * By region id, each last record that no unrevoked national majority signed. For display only.
+   */
+  private final Map<String, String> unverifiedHeads = new ConcurrentHashMap<>();
 
   Seeding(LocalReplica replica, CheckpointClient holders, RegionClients regions) {
     this.replica = replica;
@@ -211,12 +215,14 @@ final class Seeding {
       if (awaitedIds.isEmpty()) {
         return List.copyOf(pages.values());
       }
+      Map<String, String> heads =
+          new TreeMap<>(Maps.filterKeys(unverifiedHeads, awaitedIds::contains));
       replica.recovery.setAwaitedNodes(
           awaitedIds,
-          Collections.disjoint(awaitedIds, unverifiedIds)
+          heads.isEmpty()
               ? "a version that the key holders do not store yet, so even a first start waits for every region"
-              : "versions that %s has sent, but that no majority of unrevoked national keys has signed, and a waiver reuses their numbers"
-                  .formatted(new TreeSet<>(unverifiedIds)));
+              : "versions that no majority of unrevoked national keys has signed: %s. A waiver reuses their numbers, and 'nareva roster sign --emergency --adopt-record HASH' keeps them"
+                  .formatted(heads));
       for (String id : awaitedIds) {
         if (!calls.containsKey(id) || calls.get(id).isCompletedExceptionally()) {
           calls.put(id, Futures.startTask(() -> fetchInto(pages, id, needsNoRecords)));
@@ -231,15 +237,11 @@ final class Seeding {
       throws InterruptedException {
     try {
       ChainPage page = fetchChain(regionId, needsNoRecords);
-      unverifiedIds.remove(regionId);
+      unverifiedHeads.remove(regionId);
       pages.put(regionId, page);
       replica.applied.stateChanged.raise();
       return page;
     } catch (RuntimeException e) {
-      if (e instanceof RefusedException refusal
-          && refusal.getReason() == Reason.INVALID_SIGNATURE) {
-        unverifiedIds.add(regionId);
-      }
       replica.listener.accept(new AggregatorEvent.StepFailed("ReadChain", e));
       throw e;
     }
@@ -261,7 +263,15 @@ final class Seeding {
     long minRosterVersion = replica.getState().getRecovery().getServed().getRosterVersion();
     if (!VersionSignatures.hasFormerMajority(
         first.getHead(), replica.getRoster(), minRosterVersion)) {
-      VersionSignatures.verify(first.getHead(), replica.getRoster());
+      try {
+        VersionSignatures.verify(first.getHead(), replica.getRoster());
+      } catch (RefusedException e) {
+        unverifiedHeads.put(
+            regionId,
+            "record %d with hash %s"
+                .formatted(firstNumber + count - 1, Hashes.toHex(Hashes.compute(headRecord))));
+        throw e;
+      }
     }
     ChainPage.Builder chain = first.toBuilder();
     for (ChainPage page = first; chain.getRecordsCount() < count && page.getRecordsCount() > 0; ) {
