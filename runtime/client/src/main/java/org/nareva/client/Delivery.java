@@ -24,6 +24,9 @@ final class Delivery {
   private static final Logger LOGGER = LoggerFactory.getLogger(Delivery.class);
   private static final Duration RESERVE_TIMEOUT = Duration.ofSeconds(20);
 
+  /** A leader needs about half of this size to measure the upload's rate. */
+  private static final long MIN_COPIED_SIZE = 2 << 20;
+
   private final Offer offer;
   private final Path payload;
   private final Runnable progressListener;
@@ -81,7 +84,7 @@ final class Delivery {
     leader.tracker().getReplicas().stream()
         .filter(replica -> !replica.id().equals(leader.replica().id()))
         .forEach(
-            follower -> Thread.startVirtualThread(() -> sendCopy(leader, follower, combination)));
+            follower -> Thread.startVirtualThread(() -> sendCopy(leader, follower, combination, 0)));
   }
 
   private Receipt verifyReceipt(Receipt receipt) {
@@ -94,7 +97,7 @@ final class Delivery {
   }
 
   /** A failure is harmless: the leader pushes the payload to a follower that it needs. */
-  private void sendCopy(Target leader, Replica follower, @Nullable Combination combination) {
+  private void sendCopy(Target leader, Replica follower, @Nullable Combination combination, long offset) {
     Duration timeout = leader.stallTimeout();
     var target = new Target(leader.tracker(), follower, leader.term(), timeout, timeout);
     try {
@@ -105,16 +108,32 @@ final class Delivery {
               offer,
               combination,
               payload,
-              0,
+              offset,
               () -> {});
     } catch (IOException | StatusException | InterruptedException | RuntimeException e) {
       LOGGER.debug("the copy to {} failed: {}", follower.id(), e.getMessage());
     }
   }
 
+  /** Returns null if the leader would request no copy, or if its followers have their own. */
+  private @Nullable CopyWatch watchCopyRequests(Target leader, long offset) {
+    if (offer.hasSignature()
+        || leader.replica().relay() != null
+        || offer.getPayload().getSize() - offset < MIN_COPIED_SIZE) {
+      return null;
+    }
+    return new CopyWatch(
+        leader.replica(),
+        offer.getPayload(),
+        request ->
+            leader.tracker().getReplicas().stream()
+                .filter(replica -> replica.id().equals(request.getReplicaId()))
+                .forEach(follower -> sendCopy(leader, follower, null, request.getOffset())));
+  }
+
   private Receipt uploadPayload(Target leader, long offset)
       throws IOException, StatusException, InterruptedException {
-    try {
+    try (var _ = watchCopyRequests(leader, offset)) {
       return Transfers.uploadPayload(
           leader, AggregatorGrpc.getUploadMethod(), offer, null, payload, offset, progressListener);
     } catch (StatusException failure) {

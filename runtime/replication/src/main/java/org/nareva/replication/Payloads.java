@@ -30,6 +30,11 @@ public interface Payloads {
    */
   PayloadWriter openUpload(BlobId id, boolean isDirect) throws IOException;
 
+  /** Lets the push of {@code id} use {@code source} while the link to a follower is too slow. */
+  void addCopySource(BlobId id, CopySource source);
+
+  void removeCopySource(BlobId id, CopySource source);
+
   /** Extends the local prefix to the longest among a majority, and returns its length. */
   long fetchLongestPrefix(BlobId id) throws IOException;
 

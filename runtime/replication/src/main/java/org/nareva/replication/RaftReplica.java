@@ -123,6 +123,7 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
     handlers.put(
         PeerMethod.RELAY_PAYLOAD,
         createPushHandler(payloadService::handleRelayInOrder, payloadService::handleRelay));
+    handlers.put(PeerMethod.AWAIT_PAYLOAD_LENGTH, payloadService::handleAwaitLength);
     handlers.put(PeerMethod.READ_PAYLOAD, payloadService::handleRead);
     handlers.put(
         PeerMethod.FETCH_ALL_PAYLOADS,

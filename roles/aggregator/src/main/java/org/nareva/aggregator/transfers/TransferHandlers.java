@@ -14,6 +14,7 @@ import org.nareva.aggregator.state.Tier;
 import org.nareva.config.Member;
 import org.nareva.config.Role;
 import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.CopyRequest;
 import org.nareva.protocol.v1.DownloadChunk;
 import org.nareva.protocol.v1.DownloadRequest;
 import org.nareva.protocol.v1.Receipt;
@@ -67,17 +68,26 @@ public final class TransferHandlers {
           request ->
               validator.planSummary(
                   authorizer.requireChildAtLeader(), Callers.getCaller().id(), request));
+    } else {
       binder.bindMethod(
-          marshaller.attachTo(AggregatorGrpc.getUploadCopyMethod()),
-          ServerCalls.asyncClientStreamingCall(this::receiveCopy));
+          AggregatorGrpc.getWatchCopyRequestsMethod(),
+          ServerCalls.asyncServerStreamingCall(
+              (payload, response) ->
+                  CopyRequests.startCall(
+                      replica,
+                      authorizer.requireChildAtLeader(),
+                      payload,
+                      (ServerCallStreamObserver<CopyRequest>) response)));
     }
+    binder.bindMethod(
+        marshaller.attachTo(AggregatorGrpc.getUploadCopyMethod()),
+        ServerCalls.asyncClientStreamingCall(this::receiveCopy));
     binder.bindMethod(
         AggregatorGrpc.getDownloadMethod(), ServerCalls.asyncServerStreamingCall(this::download));
   }
 
   private StreamObserver<UploadChunk> receiveCopy(StreamObserver<Receipt> response) {
-    String regionId = authorizer.requireChild();
-    return uploads.openStream(regionId, response, /* isCopy= */ true);
+    return uploads.openStream(authorizer.requireChild(), response, /* isCopy= */ true);
   }
 
   private void download(DownloadRequest request, StreamObserver<DownloadChunk> response) {

@@ -2,6 +2,7 @@ package org.nareva.replication.payloads;
 
 import static org.nareva.replication.payloads.PayloadService.CHUNK_SIZE;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -18,6 +19,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.nareva.replication.CopySource;
 import org.nareva.replication.Futures;
 import org.nareva.replication.Monitors;
 import org.nareva.replication.NotLeaderException;
@@ -44,7 +48,13 @@ final class PayloadPush {
   private static final Duration DIRECT_COPY_POLL = Duration.ofMillis(150);
   private static final int MAX_DIRECT_COPY_POLL_COUNT = 6;
 
+  /** An uploader whose copy needs longer for a chunk has no bandwidth to spare, or has failed. */
+  private static final Duration OFFLOAD_CHUNK_TIMEOUT = Duration.ofMillis(750);
+
+  final CopyOffload offload = new CopyOffload();
+
   private final Blob blob;
+  private final Supplier<@Nullable CopySource> copySource;
   private final CopyTargets targets;
   private final BooleanSupplier isLeading;
   private final boolean expectsDirectCopies;
@@ -66,9 +76,11 @@ final class PayloadPush {
    *
    * @param isLeading whether this replica still leads in the push's term
    * @param expectsDirectCopies whether the uploader also sends the payload to the followers
+   * @param copySource returns the uploader, if it does so on request
    */
   PayloadPush(
-      Blob blob, CopyTargets targets, BooleanSupplier isLeading, boolean expectsDirectCopies) {
+      Blob blob, CopyTargets targets, BooleanSupplier isLeading, boolean expectsDirectCopies, Supplier<@Nullable CopySource> copySource) {
+    this.copySource = copySource;
     this.blob = blob;
     this.targets = targets;
     this.isLeading = isLeading;
@@ -186,6 +198,14 @@ final class PayloadPush {
         if (!awaitLocalLength(peer, end)) {
           return;
         }
+        CopySource source = copySource.get();
+        if (source != null
+            && replies.stream().allMatch(Future::isDone)
+            && offload.tryStartCopy(
+                peer.estimateQueuedPushNanos(), size - offset, blob.getLength() - offset)) {
+          sendChunks(peer, awaitCopy(peer, source, offset));
+          return;
+        }
         long expectedLength = end;
         replies.add(
             sendChunk(peer, offset, end, replies.isEmpty() ? Duration.ZERO : REORDER_TIMEOUT)
@@ -200,6 +220,29 @@ final class PayloadPush {
       // A peer fails the last chunk of a corrupt file, which no retry would change.
       blob.verify(/* rehash= */ true);
       throw e;
+    }
+  }
+
+  /** Waits while the uploader's own copy progresses, and returns its length. Only a later push counts it. */
+  private long awaitCopy(PeerClient peer, CopySource source, long startOffset) throws IOException {
+    long size = blob.getId().size();
+    long length = startOffset;
+    source.startCopy(peer.getId(), startOffset);
+    try {
+      for (long end = length; length >= end && length < size && startTargets().contains(peer); ) {
+        end = Math.min(size, length + CHUNK_SIZE);
+        Duration timeout =
+            Comparators.max(
+                OFFLOAD_CHUNK_TIMEOUT, Duration.ofNanos(peer.estimateQueuedPushNanos()));
+        length = PayloadService.awaitLength(peer, blob.getId(), end, timeout);
+        recordLength(peer, length);
+      }
+      return length;
+    } finally {
+      if (length < size) {
+        source.stopCopy();
+      }
+      offload.endCopy();
     }
   }
 
@@ -229,16 +272,20 @@ final class PayloadPush {
     return reply.thenApply(status -> recordStatus(peer, status, end));
   }
 
-  private synchronized PayloadStatus recordStatus(PeerClient peer, PayloadStatus status, long end) {
-    if (status.length() > storedLengths.getOrDefault(peer, 0L)) {
-      storedLengths.put(peer, status.length());
+  private synchronized void recordLength(PeerClient peer, long length) {
+    if (length > storedLengths.getOrDefault(peer, 0L)) {
+      storedLengths.put(peer, length);
       lastProgressNanos = System.nanoTime();
     }
+    notifyAll();
+  }
+
+  private synchronized PayloadStatus recordStatus(PeerClient peer, PayloadStatus status, long end) {
     // A peer that loses a counted copy must find the whole payload here when it starts again.
     if (status.complete() && end == blob.getId().size()) {
       durablePeers.add(peer);
     }
-    notifyAll();
+    recordLength(peer, status.length());
     return status;
   }
 }

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.Futures;
@@ -88,6 +89,9 @@ public final class PayloadService implements PeerNetwork.Handler {
   private final BlobStore store;
   private final PayloadRelay relay;
 
+  /** Each wait holds one of the server's 256 handler threads, which Raft needs too. */
+  private final Semaphore waitPermits = new Semaphore(160);
+
   public PayloadService(BlobStore store, PayloadRelay relay) {
     this.store = store;
     this.relay = relay;
@@ -103,6 +107,29 @@ public final class PayloadService implements PeerNetwork.Handler {
       boolean complete = pin.getBlob().verify(false);
       pin.getBlob().requireReadable();
       return new PayloadStatus(pin.getBlob().getLength(), complete).encode();
+    }
+  }
+
+  /** Returns the peer's length once that is {@code minLength}, or after {@code timeout}. */
+  static long awaitLength(PeerClient peer, BlobId id, long minLength, Duration timeout)
+      throws IOException {
+    ByteBuffer request = ByteBuffer.allocate(HEADER_SIZE + Long.BYTES);
+    request.put(createHeader(id, minLength)).putLong(timeout.toNanos());
+    byte[] reply =
+        peer.call(PeerMethod.AWAIT_PAYLOAD_LENGTH, request.array(), timeout.plus(STATUS_TIMEOUT));
+    return PayloadStatus.decode(reply).length();
+  }
+
+  public byte[] handleAwaitLength(ByteBuffer request) throws IOException {
+    try (BlobStore.Pin pin = store.acquirePin(readBlobId(request))) {
+      if (waitPermits.tryAcquire()) {
+        try {
+          pin.getBlob().awaitLength(request.getLong(), Duration.ofNanos(request.getLong()));
+        } finally {
+          waitPermits.release();
+        }
+      }
+      return new PayloadStatus(pin.getBlob().getLength(), false).encode();
     }
   }
 

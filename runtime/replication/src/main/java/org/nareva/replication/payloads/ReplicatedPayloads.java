@@ -20,6 +20,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.ratis.util.function.CheckedRunnable;
 import org.jspecify.annotations.Nullable;
+import org.nareva.replication.CopySource;
 import org.nareva.replication.CorruptPayloadException;
 import org.nareva.replication.Futures;
 import org.nareva.replication.GroupConfig;
@@ -53,6 +54,7 @@ public final class ReplicatedPayloads implements Payloads {
   private final Runnable slowStepListener;
   private final Map<PushKey, PayloadPush> pushes = new HashMap<>();
   private final Map<BlobId, Upload> uploads = new ConcurrentHashMap<>();
+  private final Map<BlobId, CopySource> copySources = new ConcurrentHashMap<>();
   private volatile Fallback fallback = _ -> {};
   private volatile boolean closed;
 
@@ -127,6 +129,16 @@ public final class ReplicatedPayloads implements Payloads {
       }
       return upload;
     }
+  }
+
+  @Override
+  public void addCopySource(BlobId id, CopySource source) {
+    copySources.put(id, source);
+  }
+
+  @Override
+  public void removeCopySource(BlobId id, CopySource source) {
+    copySources.remove(id, source);
   }
 
   @Override
@@ -260,7 +272,7 @@ public final class ReplicatedPayloads implements Payloads {
   private synchronized PayloadPush joinPush(PushKey key, Blob blob, boolean isDirect) {
     BooleanSupplier isLeading = () -> key.term() >= 0 && key.term() == leaderTerm.getAsLong();
     PayloadPush push =
-        pushes.computeIfAbsent(key, _ -> new PayloadPush(blob, targets, isLeading, isDirect));
+        pushes.computeIfAbsent(key, _ -> new PayloadPush(blob, targets, isLeading, isDirect, () -> copySources.get(key.id())));
     push.addUser();
     return push;
   }
@@ -305,6 +317,9 @@ public final class ReplicatedPayloads implements Payloads {
     private long offset;
     private @Nullable CorruptPayloadException mismatch;
 
+    /** Since when this writer has waited for its next data. Null before the first. */
+    private volatile @Nullable Long readyNanos;
+
     Upload(BlobStore.Pin pin, boolean isDirect) {
       this.isDirect = isDirect;
       this.pin = pin;
@@ -326,6 +341,10 @@ public final class ReplicatedPayloads implements Payloads {
       if (end > blob.getId().size()) {
         throw new CorruptPayloadException(end + " bytes exceed the size of " + blob.getId());
       }
+      Long sinceNanos = readyNanos;
+      if (sinceNanos != null) {
+        push.offload.recordReceive(data.remaining(), System.nanoTime() - sinceNanos);
+      }
       try {
         if (blob.append(offset, data) < end) {
           throw new IOException("the prefix of " + blob.getId() + " was deleted during the upload");
@@ -335,12 +354,14 @@ public final class ReplicatedPayloads implements Payloads {
       }
       offset = end;
       data.position(data.limit());
+      readyNanos = System.nanoTime();
       return isDirect || mismatch != null || push.isStored(offset - MAX_MAJORITY_LAG);
     }
 
     @Override
     public void awaitFollowers() throws IOException {
       runWatched(() -> push.awaitStored(offset - MAX_MAJORITY_LAG));
+      readyNanos = System.nanoTime();
     }
 
     @Override

@@ -53,6 +53,10 @@ final class FairPermits {
     }
   }
 
+  synchronized int countWaiters() {
+    return waiters.size();
+  }
+
   /** Returns false if {@code waiter} has got a permit. */
   private synchronized boolean removeWaiter(Waiter waiter) {
     return waiters.remove(waiter);

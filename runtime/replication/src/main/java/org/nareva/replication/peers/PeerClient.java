@@ -70,6 +70,11 @@ public final class PeerClient {
     return Math.max(estimateBulkNanos(), latency.predictNanos(System.nanoTime()));
   }
 
+  /** Returns how long a push takes on average, with its wait behind those that are queued now. */
+  public long estimateQueuedPushNanos() {
+    return latency.getMeanNanos() * (MAX_BULK_CALLS + sendPermits.countWaiters()) / MAX_BULK_CALLS;
+  }
+
   /** Starts a control call. The future's callbacks run on a network thread, and must not block. */
   public CompletableFuture<byte[]> startCall(PeerMethod method, byte[] request, Duration timeout) {
     long startNanos = System.nanoTime();

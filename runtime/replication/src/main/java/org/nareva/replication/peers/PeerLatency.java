@@ -48,6 +48,10 @@ public final class PeerLatency {
     }
   }
 
+  synchronized long getMeanNanos() {
+    return meanNanos;
+  }
+
   /** Records the duration of a Raft append or heartbeat, which every follower gets. */
   synchronized void recordAppend(long durationNanos) {
     meanAppendNanos += (Math.min(durationNanos, MAX_PREDICTION_NANOS) - meanAppendNanos) / 8;
