@@ -13,6 +13,11 @@ import java.util.function.Supplier;
  * seal is no later. journal/performance/regional-cost.md has the gain. Thread-safe.
  */
 final class AcceptanceBatcher {
+  /**
+   * A waiting site holds an upload slot, and a successor would verify and copy its payload again.
+   */
+  static final int MAX_BATCH_SIZE = 16;
+
   @FunctionalInterface
   interface Commit {
     void run() throws InterruptedException;
@@ -25,6 +30,7 @@ final class AcceptanceBatcher {
 
   // Guarded by this object's monitor.
   private final Set<String> committingSiteIds = new HashSet<>();
+  private int batchSize;
   private Batch batch = new Batch(new CountDownLatch(0), System.nanoTime());
 
   /** {@code awaitedSiteIds} returns the live sites that have no committed acceptance. */
@@ -50,8 +56,9 @@ final class AcceptanceBatcher {
     committingSiteIds.add(siteId);
     if (batch.start.getCount() == 0) {
       batch = new Batch(new CountDownLatch(1), System.nanoTime() + maxDelay.get().toNanos());
+      batchSize = 0;
     }
-    if (committingSiteIds.containsAll(awaitedSiteIds.get())) {
+    if (++batchSize == MAX_BATCH_SIZE || committingSiteIds.containsAll(awaitedSiteIds.get())) {
       batch.start.countDown();
     }
     return batch;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
@@ -29,6 +31,20 @@ class AcceptanceBatcherTest {
     second.get();
 
     assertThat(awaitedSiteIds).isEmpty();
+  }
+
+  @Test
+  void fullBatchDoesNotWaitForTheOtherSites() throws Exception {
+    awaitedSiteIds.add("absent");
+    var batcher = new AcceptanceBatcher(() -> awaitedSiteIds, () -> UNREACHED_DELAY);
+    List<FutureTask<?>> commits = new ArrayList<>();
+    for (int index = 1; index < AcceptanceBatcher.MAX_BATCH_SIZE; index++) {
+      commits.add(startWaitingCommit(batcher, "site-" + index));
+    }
+
+    batcher.commitInBatch("last", () -> {});
+
+    assertThat(commits).allSatisfy(FutureTask::get);
   }
 
   @Test
