@@ -84,7 +84,8 @@ final class Delivery {
     leader.tracker().getReplicas().stream()
         .filter(replica -> !replica.id().equals(leader.replica().id()))
         .forEach(
-            follower -> Thread.startVirtualThread(() -> sendCopy(leader, follower, combination, 0)));
+            follower ->
+                Thread.startVirtualThread(() -> sendCopy(leader, follower, combination, 0)));
   }
 
   private Receipt verifyReceipt(Receipt receipt) {
@@ -97,7 +98,8 @@ final class Delivery {
   }
 
   /** A failure is harmless: the leader pushes the payload to a follower that it needs. */
-  private void sendCopy(Target leader, Replica follower, @Nullable Combination combination, long offset) {
+  private void sendCopy(
+      Target leader, Replica follower, @Nullable Combination combination, long offset) {
     Duration timeout = leader.stallTimeout();
     var target = new Target(leader.tracker(), follower, leader.term(), timeout, timeout);
     try {

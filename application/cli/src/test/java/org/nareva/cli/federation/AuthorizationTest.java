@@ -3,6 +3,7 @@ package org.nareva.cli.federation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -58,13 +59,15 @@ class AuthorizationTest {
     Set<String> regionMethods = new TreeSet<>(CHILD_METHODS);
     regionMethods.addAll(
         List.of("ForwardShares", "PlanSummary", "RecordHeaders", "RecordReceipts"));
+    Set<String> siteMethods = Sets.union(CHILD_METHODS, Set.of("WatchCopyRequests"));
     Map<List<String>, Set<String>> admitted =
         Map.of(
             List.of("region-0-site-0", REGION_ID),
-            CHILD_METHODS,
-            // Region 0 is a standby of region 3, and not of region 1.
+            siteMethods,
+            // Region 0 is a standby of region 3, and not of region 1. Before the first round, its
+            // own site's copy is unauthorized, whereas this site is told to wait for an adoption.
             List.of("region-3-site-0", REGION_ID),
-            CHILD_METHODS,
+            Sets.union(siteMethods, Set.of("UploadCopy")),
             List.of("region-1-replica-0", REGION_ID),
             Set.of("GetStatus"),
             List.of(REGION_ID, REGION_ID),

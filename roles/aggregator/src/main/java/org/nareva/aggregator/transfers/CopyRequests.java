@@ -24,6 +24,7 @@ final class CopyRequests implements CopySource {
       String siteId,
       BlobRef payload,
       ServerCallStreamObserver<CopyRequest> response) {
+    BlobId id = Blobs.toId(payload);
     if (!Rounds.getChild(replica.getRound(), siteId).getOffer().getPayload().equals(payload)) {
       throw new RefusedException(Reason.NOT_RESERVED, siteId + " has not reserved this payload");
     }
@@ -32,7 +33,6 @@ final class CopyRequests implements CopySource {
       response.onCompleted();
       return;
     }
-    BlobId id = Blobs.toId(payload);
     var source = new CopyRequests(response);
     response.setOnCancelHandler(() -> replica.getPayloads().removeCopySource(id, source));
     replica.getPayloads().addCopySource(id, source);

@@ -270,7 +270,9 @@ final class Uploads {
               combination == null ? child.getOffer().getPayload() : combination.getPayload());
       PayloadKind kind = PayloadKind.fromSiteCount(child.getOffer().getHeadersCount());
       PayloadWriter writer =
-          replica.getPayloads().openUpload(id, /* isDirect= */ isCopy || replica.tier == Tier.NATIONAL);
+          replica
+              .getPayloads()
+              .openUpload(id, /* isDirect= */ isCopy || replica.tier == Tier.NATIONAL);
       return new OpenUpload(
           round,
           child,

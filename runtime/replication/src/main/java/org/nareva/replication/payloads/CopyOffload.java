@@ -25,7 +25,9 @@ final class CopyOffload {
   private int copyCount;
   private boolean isCopying;
 
-  /** Records that the leader has waited {@code nanos} for the uploader's next {@code size} bytes. */
+  /**
+   * Records that the leader has waited {@code nanos} for the uploader's next {@code size} bytes.
+   */
   synchronized void recordReceive(long size, long nanos) {
     sampleNanos += nanos;
     sampleSize += size;

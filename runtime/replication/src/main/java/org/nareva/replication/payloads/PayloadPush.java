@@ -79,7 +79,11 @@ final class PayloadPush {
    * @param copySource returns the uploader, if it does so on request
    */
   PayloadPush(
-      Blob blob, CopyTargets targets, BooleanSupplier isLeading, boolean expectsDirectCopies, Supplier<@Nullable CopySource> copySource) {
+      Blob blob,
+      CopyTargets targets,
+      BooleanSupplier isLeading,
+      boolean expectsDirectCopies,
+      Supplier<@Nullable CopySource> copySource) {
     this.copySource = copySource;
     this.blob = blob;
     this.targets = targets;
@@ -223,7 +227,10 @@ final class PayloadPush {
     }
   }
 
-  /** Waits while the uploader's own copy progresses, and returns its length. Only a later push counts it. */
+  /**
+   * Waits while the uploader's own copy progresses, and returns its length. Only a later push
+   * counts it.
+   */
   private long awaitCopy(PeerClient peer, CopySource source, long startOffset) throws IOException {
     long size = blob.getId().size();
     long length = startOffset;

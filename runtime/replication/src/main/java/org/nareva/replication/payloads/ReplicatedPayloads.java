@@ -272,7 +272,11 @@ public final class ReplicatedPayloads implements Payloads {
   private synchronized PayloadPush joinPush(PushKey key, Blob blob, boolean isDirect) {
     BooleanSupplier isLeading = () -> key.term() >= 0 && key.term() == leaderTerm.getAsLong();
     PayloadPush push =
-        pushes.computeIfAbsent(key, _ -> new PayloadPush(blob, targets, isLeading, isDirect, () -> copySources.get(key.id())));
+        pushes.computeIfAbsent(
+            key,
+            _ ->
+                new PayloadPush(
+                    blob, targets, isLeading, isDirect, () -> copySources.get(key.id())));
     push.addUser();
     return push;
   }

@@ -166,7 +166,9 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
       MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
     ClientCall<Q, R> call = next.newCall(method, options);
     // A copy runs beside the upload, and its empty receipt confirms nothing.
-    return method.getFullMethodName().equals(AggregatorGrpc.getUploadCopyMethod().getFullMethodName())
+    return method
+            .getFullMethodName()
+            .equals(AggregatorGrpc.getUploadCopyMethod().getFullMethodName())
         ? call
         : new ObservedCall<>(call, next.authority());
   }
