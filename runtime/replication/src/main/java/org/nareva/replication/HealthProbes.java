@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -55,6 +56,7 @@ public final class HealthProbes {
   private final Supplier<Voters> voters;
   private volatile @Nullable Listener listener;
   private volatile boolean hasFailedProbe;
+  private volatile Set<String> slowReplicaIds = Set.of();
   private volatile long writeFailureExpiryNanos = System.nanoTime();
 
   HealthProbes(GroupConfig config, PeerNetwork network, Supplier<Voters> voters, WorkMonitor work) {
@@ -178,6 +180,18 @@ public final class HealthProbes {
   /** Returns the total size of this replica's requests that its peers have answered. */
   public long getSentByteCount() {
     return network.getSentByteCount();
+  }
+
+  /**
+   * Sets the replicas that get much less CPU time than another. They rank last as copy targets, and
+   * this replica ranks last as a successor if it is one of them.
+   */
+  public void setSlowReplicaIds(Set<String> ids) {
+    slowReplicaIds = Set.copyOf(ids);
+  }
+
+  public Set<String> getSlowReplicaIds() {
+    return slowReplicaIds;
   }
 
   /** Returns the other voters. */

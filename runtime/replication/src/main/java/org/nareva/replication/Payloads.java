@@ -2,6 +2,7 @@ package org.nareva.replication;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
@@ -74,4 +75,10 @@ public interface Payloads {
 
   /** Returns whether a complete local copy exists, without verifying it. */
   boolean contains(BlobId id);
+
+  /** Returns the total size of the data that this replica's writers have appended. */
+  long getWrittenByteCount();
+
+  /** Returns the peers to which this replica pushes payloads while it leads. */
+  List<String> getCopyTargetIds();
 }

@@ -89,6 +89,7 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
             this::getVoters,
             this::getPayloadHolders,
             this::getLeaderTerm,
+            health::getSlowReplicaIds,
             health::reportSlowStep);
     resources.push(payloads::close);
     node = new RaftNode(config, network, application, this, store.work, this::handleFatalError);
@@ -162,6 +163,11 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
   @Override
   public boolean allowsEarlyVote() {
     return backlog.isFetched();
+  }
+
+  @Override
+  public boolean isSlowReplica() {
+    return health.getSlowReplicaIds().contains(config.selfId());
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +70,24 @@ class PayloadCopiesTest {
         assertThat(counted.contains(ID)).isTrue();
       }
       waitUntil(() -> !counted.contains(ID));
+    }
+  }
+
+  @Test
+  void slowReplicaIsReplacedAsCopyTarget() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3, COPY_DELAY)) {
+      Node leader = cluster.awaitLeader();
+      for (Node slow : cluster.getOthers(leader)) {
+        leader.group.getHealthProbes().setSlowReplicaIds(Set.of(slow.id));
+        waitUntil(() -> !leader.getPayloads().getCopyTargetIds().contains(slow.id));
+      }
+
+      // A slow replica is still better than a dead one.
+      String targetId = leader.getPayloads().getCopyTargetIds().getFirst();
+      cluster.nodes.stream().filter(node -> node.id.equals(targetId)).forEach(Node::stop);
+      try (PayloadWriter _ = uploadContent(leader)) {
+        assertThat(leader.getPayloads().getWrittenByteCount()).isEqualTo(CONTENT.length);
+      }
     }
   }
 

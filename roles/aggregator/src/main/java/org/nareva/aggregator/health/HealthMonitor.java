@@ -3,6 +3,7 @@ package org.nareva.aggregator.health;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -19,6 +20,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rounds.ChildMonitor;
@@ -38,11 +40,13 @@ import org.nareva.replication.HealthProbes;
  */
 public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable {
   /** The first byte of a request to a peer. */
-  private enum Request {
+  enum Request {
     TRY_STEPS,
     TRY_DISK,
     /** From a follower: a child's duration for the leader's link. */
-    RECORD_CHILD_LINK;
+    RECORD_CHILD_LINK,
+    MEASURE_CPU,
+    RECORD_SLOW_REPLICAS;
 
     byte getCode() {
       return (byte) List.of(values()).indexOf(this);
@@ -52,7 +56,8 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   private static final Set<LeaderStep> IDLE_STEPS =
       Set.copyOf(
           EnumSet.complementOf(
-              EnumSet.of(LeaderStep.COPY, LeaderStep.UPLINK, LeaderStep.CHILD_LINK)));
+              EnumSet.of(
+                  LeaderStep.COPY, LeaderStep.UPLINK, LeaderStep.CHILD_LINK, LeaderStep.COMPUTE)));
   private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_ROUND_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final long MAX_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -74,6 +79,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   private final HealthProbes probes;
   private final LeaderSteps steps;
   private final StepTrials trials;
+  private final CpuMonitor cpu;
   private final Semaphore signals = new Semaphore(0);
   private final Map<LeaderStep, Long> cooldownEndNanos = new ConcurrentHashMap<>();
   private final Semaphore diskSignals = new Semaphore(0);
@@ -86,7 +92,6 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   private volatile boolean isMonitoringDisks;
 
   // Used by the monitor's thread alone. No peer was better than the tolerated durations.
-  private final StealTransferPolicy stealPolicy = new StealTransferPolicy();
   private Map<LeaderStep, Duration> toleratedDurations = Map.of();
   private long toleranceEndNanos = lastChangeNanos;
   private long lastCheckNanos = lastChangeNanos;
@@ -99,6 +104,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
     probes = replica.group.getHealthProbes();
     steps = new LeaderSteps(replica, role, children);
     trials = new StepTrials(steps, probes::getSentByteCount);
+    cpu = new CpuMonitor(replica, this::startLeaderTrial);
     probes.setListener(this);
     replica.applied.stateChanged.addListener(this::handleStateChange);
     thread = Thread.ofPlatform().name("health-monitor").daemon().start(this::run);
@@ -128,7 +134,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   }
 
   @Override
-  public byte[] answerPeer(ByteBuffer request) {
+  public byte[] answerPeer(ByteBuffer request) throws IOException {
     replica.requireReady();
     return switch (Request.values()[request.get()]) {
       case TRY_STEPS -> tryStepsForLeader(request).encode();
@@ -139,6 +145,11 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
       }
       case RECORD_CHILD_LINK -> {
         recordLeaderLink(request.getLong());
+        yield new byte[0];
+      }
+      case MEASURE_CPU -> cpu.measureCpu(request.get()).encode();
+      case RECORD_SLOW_REPLICAS -> {
+        cpu.recordSlowReplicas(request);
         yield new byte[0];
       }
     };
@@ -324,7 +335,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
       boolean isCopyDue =
           Rounds.isInProgress(round)
               && (lastCheckNanos - lastChangeNanos < MAX_ROUND_CHECK_INTERVAL_NANOS
-                  || StealTransferPolicy.hasReservedUpload(round));
+                  || RoundLoad.hasReservedUpload(round));
       due.addAll(IDLE_STEPS);
       if (isCopyDue) {
         due.add(LeaderStep.COPY);
@@ -381,7 +392,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
         calls.clear();
         continue;
       }
-      for (String peerId : probes.getPeerIds()) {
+      for (String peerId : cpu.rankPeers()) {
         Future<byte[]> call = calls.get(peerId);
         if (call != null && call.isDone()) {
           var step = policy.recordReport(peerId, readReport(call), own, checkTime.elapsed());
@@ -433,11 +444,20 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
             : Duration.ZERO;
     Duration limit =
         Comparators.max(step.threshold, Comparators.min(tolerated, LeaderSteps.TIMEOUT));
-    boolean allowsTransfer =
-        step == LeaderStep.COMPUTE
-            ? stealPolicy.allowsTransfer(replica.getRound(), System.nanoTime())
-            : !isBusy;
-    return allowsTransfer && duration.compareTo(limit) > 0;
+    return !isBusy && duration.compareTo(limit) > 0;
+  }
+
+  /** Has a peer try the steps. The result waits for {@link TransferPolicy#canLead}. */
+  private BooleanSupplier startLeaderTrial(String peerId) {
+    Future<byte[]> call = probes.askPeer(peerId, createStepsRequest(Set.of()), PEER_TIMEOUT);
+    StepTrials.Trial disk = trials.startTrial(LeaderStep.DISK, Duration.ZERO);
+    return () -> {
+      try {
+        return TransferPolicy.canLead(HealthReport.decode(Futures.await(call)), disk.getDuration());
+      } catch (IOException _) {
+        return false;
+      }
+    };
   }
 
   private static HealthReport readReport(Future<byte[]> call) {
@@ -448,13 +468,16 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
 
   private void transferLeadership(String peerId, LeaderStep step) throws InterruptedException {
     cooldownEndNanos.put(step, System.nanoTime() + COOLDOWN_NANOS);
+    if (step.isLink() || step == LeaderStep.COPY) {
+      cpu.recordSlowLink();
+    }
     replica.group.transferLeadership(peerId);
     // Last, because the log file may be on the disk that has failed.
     replica.listener.accept(new AggregatorEvent.SteppingDown(peerId, step));
     Thread.sleep(UNLOADING_TIME);
     // The cooldown is for a step that is slow only under a leader's load. No trial shows whether
-    // the children's links and the steal time were.
-    if (step != LeaderStep.CHILD_LINK && step != LeaderStep.COMPUTE) {
+    // the children's links were.
+    if (step != LeaderStep.CHILD_LINK) {
       StepTrials.Trial trial = trials.startTrial(step, Duration.ZERO);
       if (!trial.awaitDone(LeaderSteps.TIMEOUT)
           || trial.getDuration().compareTo(step.threshold) > 0) {
@@ -467,6 +490,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   public void close() {
     thread.interrupt();
     idleDiskThread.interrupt();
+    cpu.close();
     trials.close();
   }
 }

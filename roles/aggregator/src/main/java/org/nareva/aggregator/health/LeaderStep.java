@@ -16,8 +16,8 @@ public enum LeaderStep {
   UPLINK("exchange bytes with the national leader", LinkProbe.THRESHOLD),
   /** The children time it; see {@link ChildLinks}. */
   CHILD_LINK("exchange bytes with its children", LinkProbe.THRESHOLD),
-  /** Its duration is the {@link StealTime} for one second of work. */
-  COMPUTE("get its cores from its host", Duration.ofMillis(500)),
+  /** Has no trial: {@link CpuMonitor} compares the replicas. */
+  COMPUTE("get CPU time"),
   CHILDREN("hear a child"),
   RECOVERY("reach every region during a recovery");
 
@@ -48,10 +48,6 @@ public enum LeaderStep {
   }
 
   /** Returns whether its trial reports a duration, instead of taking that long. */
-  boolean isMeasured() {
-    return isLink() || this == COMPUTE;
-  }
-
   boolean isLink() {
     return this == UPLINK || this == CHILD_LINK;
   }

@@ -40,7 +40,6 @@ final class LeaderSteps implements StepTrials.Performer {
   private final LocalReplica replica;
   private final TierRole role;
   private final ChildMonitor children;
-  private final StealTime stealTime = new StealTime();
   final ChildLinks childLinks = new ChildLinks();
 
   /** Whether the leader is recovering, as it last said. */
@@ -50,7 +49,6 @@ final class LeaderSteps implements StepTrials.Performer {
     this.replica = replica;
     this.role = role;
     this.children = children;
-    var _ = stealTime.measureStolenTime(); // Starts the first window.
   }
 
   @Override
@@ -62,7 +60,8 @@ final class LeaderSteps implements StepTrials.Performer {
       case DISK -> probeDisk();
       case WORK -> finishesWork();
       case COPY -> replica.group.getHealthProbes().copyToMajority();
-      case UPLINK, CHILD_LINK, COMPUTE -> throw new IllegalArgumentException(step + " is measured");
+      case COMPUTE -> true;
+      case UPLINK, CHILD_LINK -> throw new IllegalArgumentException(step + " is measured");
       case CHILDREN -> hearsChild();
       case RECOVERY -> !isRecovering || role.reachesEveryRegion(TIMEOUT);
     };
@@ -70,11 +69,7 @@ final class LeaderSteps implements StepTrials.Performer {
 
   @Override
   public Duration measureStep(LeaderStep step) throws IOException, InterruptedException {
-    return switch (step) {
-      case UPLINK -> measureUplink();
-      case CHILD_LINK -> measureChildLink();
-      default -> stealTime.measureStolenTime();
-    };
+    return step == LeaderStep.UPLINK ? measureUplink() : measureChildLink();
   }
 
   boolean hasOverdueUpstreamTransfer() {

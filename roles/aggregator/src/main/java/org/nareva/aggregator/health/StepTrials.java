@@ -21,7 +21,7 @@ final class StepTrials implements AutoCloseable {
     /** Does a step once, and returns whether it succeeded. */
     boolean performStep(LeaderStep step) throws IOException, InterruptedException;
 
-    /** Returns the duration of a step that {@link LeaderStep#isMeasured}. */
+    /** Returns the duration of a step that {@link LeaderStep#isLink}. */
     Duration measureStep(LeaderStep step) throws IOException, InterruptedException;
   }
 
@@ -52,7 +52,7 @@ final class StepTrials implements AutoCloseable {
 
     private void run() {
       try {
-        if (step.isMeasured()) {
+        if (step.isLink()) {
           result = performer.measureStep(step);
         } else {
           result = performer.performStep(step) ? measureElapsed() : LeaderStep.FAILED;
@@ -66,7 +66,7 @@ final class StepTrials implements AutoCloseable {
 
     /** A copy is charged only its share of the link, which a leader's payloads also use. */
     private Duration measureElapsed() {
-      long nanos = step.isTimed() && !step.isMeasured() ? System.nanoTime() - startNanos : 0;
+      long nanos = step.isTimed() && !step.isLink() ? System.nanoTime() - startNanos : 0;
       double copyCount =
           (double) (sentByteCount.getAsLong() - startByteCount) / HealthProbes.COPY_SIZE;
       return Duration.ofNanos(

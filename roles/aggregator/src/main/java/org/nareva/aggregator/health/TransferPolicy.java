@@ -57,6 +57,17 @@ final class TransferPolicy {
         == peerCount;
   }
 
+  /**
+   * Returns whether a peer can do the steps that outrank {@link LeaderStep#COMPUTE}, so that it
+   * would not return the leadership. The duration of its copy includes new connections.
+   */
+  static boolean canLead(HealthReport peer, Duration ownDiskDuration) {
+    return EnumSet.range(LeaderStep.UPSTREAM, LeaderStep.COPY).stream()
+            .noneMatch(step -> peer.getDuration(step).equals(LeaderStep.FAILED))
+        && !isMuchSlower(
+            LeaderStep.DISK, peer.getDuration(LeaderStep.DISK), ownDiskDuration, false);
+  }
+
   /** The first step in which the two differ decides, so leadership cannot oscillate. */
   private Optional<LeaderStep> findBetterStep(HealthReport peer, Map<LeaderStep, Duration> own) {
     if (peer.getDuration(LeaderStep.DISK).equals(LeaderStep.FAILED)) {

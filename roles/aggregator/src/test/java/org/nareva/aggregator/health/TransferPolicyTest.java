@@ -44,6 +44,16 @@ class TransferPolicyTest {
   }
 
   @Test
+  void peerWithMoreCpuMustAlsoDoTheOtherSteps() {
+    assertThat(TransferPolicy.canLead(HEALTHY, ofMillis(1))).isTrue();
+    assertThat(TransferPolicy.canLead(createReport(false, Map.of(UPSTREAM, FAILED)), ofMillis(1)))
+        .isFalse();
+    HealthReport slowDisk = createReport(false, Map.of(DISK, ofMillis(900)));
+    assertThat(TransferPolicy.canLead(slowDisk, ofMillis(1))).isFalse();
+    assertThat(TransferPolicy.canLead(slowDisk, ofMillis(700))).isTrue();
+  }
+
+  @Test
   void failedStepMovesLeadershipUnlessThePeerFailsItToo() {
     for (LeaderStep step : LeaderStep.values()) {
       var own = Map.of(step, FAILED);

@@ -56,6 +56,8 @@ final class FailoverMonitor {
     /** Counted once: a rank that changed between two polls could split the vote. */
     final int missingPayloadCount = payloads.countMissing();
 
+    final boolean isSlow = payloads.isSlowReplica();
+
     long nextCallNanos = System.nanoTime();
     volatile boolean isLeaderLost;
 
@@ -109,8 +111,9 @@ final class FailoverMonitor {
     Poll current = poll;
     // Without a poll of its own, a replica ranks as high as it could, so that its peers wait.
     return current == null || !current.isCurrent(position)
-        ? new FailoverStatus(role, false, position, 0)
-        : new FailoverStatus(role, current.isLeaderLost, position, current.missingPayloadCount);
+        ? new FailoverStatus(role, false, position, false, 0)
+        : new FailoverStatus(
+            role, current.isLeaderLost, position, current.isSlow, current.missingPayloadCount);
   }
 
   /** Returns the answering peers that have lost their leader, or none if a leader answers. */

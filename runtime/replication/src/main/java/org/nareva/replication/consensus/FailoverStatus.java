@@ -14,10 +14,15 @@ import org.nareva.replication.GroupConfig;
  * from those answers. Pure. The rule affects only the speed of an election, never its safety.
  *
  * @param isLeaderLost whether this replica knows no leader, or its leader has failed a poll
+ * @param isSlow see {@link PayloadHooks#isSlowReplica}
  * @param missingPayloadCount the number of payloads in use that this replica lacks
  */
 record FailoverStatus(
-    Role role, boolean isLeaderLost, LogPosition position, int missingPayloadCount) {
+    Role role,
+    boolean isLeaderLost,
+    LogPosition position,
+    boolean isSlow,
+    int missingPayloadCount) {
   enum Role {
     /** Leads, or stands for election. */
     LEADER,
@@ -34,7 +39,8 @@ record FailoverStatus(
 
   /**
    * Returns whether {@code selfId} should start an election: a majority has lost the leader and
-   * would vote for it, and no eligible peer has a longer log or, with the same log, more payloads.
+   * would vote for it, and no eligible peer ranks higher: by its log, then by not being slow, then
+   * by its payloads.
    *
    * @param statuses by replica id, of {@code selfId} and of the peers that have answered
    */
@@ -55,7 +61,9 @@ record FailoverStatus(
         .filter(entry -> entry.getValue().role == Role.ELIGIBLE)
         .max(
             Map.Entry.<String, FailoverStatus>comparingByValue(
-                    LOG_ORDER.thenComparingInt(status -> -status.missingPayloadCount))
+                    LOG_ORDER
+                        .thenComparing(status -> !status.isSlow)
+                        .thenComparingInt(status -> -status.missingPayloadCount))
                 .thenComparing(Map.Entry.comparingByKey(GroupConfig.SUCCESSOR_ORDER)))
         .filter(best -> best.getKey().equals(selfId) && voters.contains(best))
         .filter(
@@ -86,9 +94,13 @@ record FailoverStatus(
   }
 
   byte[] encode() {
-    ByteBuffer buffer = ByteBuffer.allocate(2 + LogPosition.SIZE + Integer.BYTES);
+    ByteBuffer buffer = ByteBuffer.allocate(3 + LogPosition.SIZE + Integer.BYTES);
     buffer.put((byte) List.of(Role.values()).indexOf(role)).put((byte) (isLeaderLost ? 1 : 0));
-    return position.writeTo(buffer).putInt(missingPayloadCount).array();
+    return position
+        .writeTo(buffer)
+        .put((byte) (isSlow ? 1 : 0))
+        .putInt(missingPayloadCount)
+        .array();
   }
 
   static FailoverStatus decode(byte[] message) {
@@ -97,6 +109,7 @@ record FailoverStatus(
         Role.values()[buffer.get()],
         buffer.get() != 0,
         LogPosition.readFrom(buffer),
+        buffer.get() != 0,
         buffer.getInt());
   }
 }

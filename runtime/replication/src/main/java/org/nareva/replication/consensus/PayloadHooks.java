@@ -7,6 +7,9 @@ public interface PayloadHooks {
   /** Returns whether this replica may vote although it is not ready yet. */
   boolean allowsEarlyVote();
 
+  /** Returns whether a peer can process payloads much faster. It ranks the candidates. */
+  boolean isSlowReplica();
+
   /** Returns the number of payloads in use that this disk lacks. It ranks the candidates. */
   int countMissing();
 

@@ -3,6 +3,7 @@ package org.nareva.replication.payloads;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,14 +24,16 @@ final class CopyTargets {
 
   private final PeerNetwork network;
   private final Supplier<Voters> holders;
+  private final Supplier<Set<String>> slowReplicaIds;
   private @Nullable Voters lastHolders;
 
   /** The peers among {@link #lastHolders}. The targets are first. */
   private List<PeerClient> peers = List.of();
 
-  CopyTargets(PeerNetwork network, Supplier<Voters> holders) {
+  CopyTargets(PeerNetwork network, Supplier<Voters> holders, Supplier<Set<String>> slowReplicaIds) {
     this.network = network;
     this.holders = holders;
+    this.slowReplicaIds = slowReplicaIds;
   }
 
   /** Returns whether the copies of this replica and of {@code copyOwners} are enough now. */
@@ -53,8 +56,7 @@ final class CopyTargets {
     int targetCount = current.getRequiredPeerCount();
     for (int target = 0; target < targetCount; target++) {
       for (int other = targetCount; other < peers.size(); other++) {
-        if (PeerLatency.isMuchSlower(
-            peers.get(target).estimateBulkNanos(), peers.get(other).predictBulkNanos())) {
+        if (isBetterTarget(peers.get(other), peers.get(target))) {
           LOGGER.info(
               "copying payloads to {} instead of {}, which is slower or has failed",
               peers.get(other).getId(),
@@ -64,5 +66,16 @@ final class CopyTargets {
       }
     }
     return List.copyOf(peers.subList(0, targetCount));
+  }
+
+  /** A target is also the successor after a crash, so it should have the CPU time to lead. */
+  private boolean isBetterTarget(PeerClient other, PeerClient target) {
+    Set<String> slowIds = slowReplicaIds.get();
+    long targetNanos = target.estimateBulkNanos();
+    long otherNanos = other.predictBulkNanos();
+    boolean hasMoreCpu = slowIds.contains(target.getId()) && !slowIds.contains(other.getId());
+    return hasMoreCpu
+        ? PeerLatency.isAboutAsFast(otherNanos, targetNanos)
+        : PeerLatency.isMuchSlower(targetNanos, otherNanos);
   }
 }

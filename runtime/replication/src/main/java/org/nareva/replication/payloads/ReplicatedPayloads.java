@@ -15,6 +15,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -55,6 +56,7 @@ public final class ReplicatedPayloads implements Payloads {
   private final Map<PushKey, PayloadPush> pushes = new HashMap<>();
   private final Map<BlobId, Upload> uploads = new ConcurrentHashMap<>();
   private final Map<BlobId, CopySource> copySources = new ConcurrentHashMap<>();
+  private final LongAdder writtenByteCount = new LongAdder();
   private volatile Fallback fallback = _ -> {};
   private volatile boolean closed;
 
@@ -69,6 +71,7 @@ public final class ReplicatedPayloads implements Payloads {
       Supplier<Voters> voters,
       Supplier<Voters> holders,
       LongSupplier leaderTerm,
+      Supplier<Set<String>> slowReplicaIds,
       Runnable slowStepListener) {
     this.slowStepListener = slowStepListener;
     this.selfId = selfId;
@@ -76,7 +79,7 @@ public final class ReplicatedPayloads implements Payloads {
     this.network = network;
     this.voters = voters;
     this.leaderTerm = leaderTerm;
-    targets = new CopyTargets(network, holders);
+    targets = new CopyTargets(network, holders, slowReplicaIds);
   }
 
   @Override
@@ -245,6 +248,16 @@ public final class ReplicatedPayloads implements Payloads {
     return store.contains(id);
   }
 
+  @Override
+  public long getWrittenByteCount() {
+    return writtenByteCount.sum();
+  }
+
+  @Override
+  public List<String> getCopyTargetIds() {
+    return targets.selectTargets().stream().map(PeerClient::getId).toList();
+  }
+
   /**
    * Runs {@code commit}, which appends in {@code term} or never, once the pinned payloads are
    * durable here and on enough peers for a majority. Meanwhile they stay in {@link #listPushes}.
@@ -356,6 +369,7 @@ public final class ReplicatedPayloads implements Payloads {
       } catch (CorruptPayloadException e) {
         mismatch = e;
       }
+      writtenByteCount.add(end - offset);
       offset = end;
       data.position(data.limit());
       readyNanos = System.nanoTime();

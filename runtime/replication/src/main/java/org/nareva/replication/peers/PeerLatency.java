@@ -35,6 +35,12 @@ public final class PeerLatency {
     return estimateNanos > 2 * otherEstimateNanos + MIN_GAIN_NANOS;
   }
 
+  /** The margin is below that of {@link #isMuchSlower}, which therefore undoes no such move. */
+  public static boolean isAboutAsFast(long estimateNanos, long otherEstimateNanos) {
+    return estimateNanos < otherEstimateNanos + MIN_GAIN_NANOS / 2
+        && estimateNanos < UNAVAILABLE_NANOS;
+  }
+
   synchronized void recordStart(long nowNanos) {
     pendingStartNanos.add(nowNanos);
   }

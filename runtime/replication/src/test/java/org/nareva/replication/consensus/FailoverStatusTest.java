@@ -20,6 +20,7 @@ class FailoverStatusTest {
         role,
         isLeaderLost,
         new LogPosition(2, TermIndex.valueOf(2, lastIndex)),
+        false,
         missingPayloadCount);
   }
 
@@ -38,6 +39,13 @@ class FailoverStatusTest {
   }
 
   @Test
+  void slowReplicaSucceedsOnlyWithTheLongerLog() {
+    var slow = new FailoverStatus(ELIGIBLE, true, TIMED_OUT.position(), true, 0);
+    assertThat(findSuccessors(createStatus(ELIGIBLE, true, 7, 5), slow)).containsExactly("a");
+    assertThat(findSuccessors(createStatus(ELIGIBLE, true, 6, 0), slow)).containsExactly("b");
+  }
+
+  @Test
   void majorityMustHaveLostTheLeader() {
     FailoverStatus following = createStatus(ELIGIBLE, false, 7, 0);
     assertThat(findSuccessors(following, TIMED_OUT)).isEmpty();
@@ -53,7 +61,8 @@ class FailoverStatusTest {
 
   @Test
   void peerInALaterTermIsNotOpposed() {
-    var later = new FailoverStatus(VOTER, true, new LogPosition(3, TermIndex.valueOf(2, 7)), 0);
+    var later =
+        new FailoverStatus(VOTER, true, new LogPosition(3, TermIndex.valueOf(2, 7)), false, 0);
     assertThat(findSuccessors(TIMED_OUT, later)).isEmpty();
   }
 
