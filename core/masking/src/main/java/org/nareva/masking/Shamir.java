@@ -36,19 +36,29 @@ public final class Shamir {
       throw new IllegalArgumentException(
           "expected " + points.length + " shares, got " + shares.length);
     }
-    int[] result = new int[shares[0].length];
+    long[] sums = new long[shares[0].length];
+    // A division costs far more than a product, so the sums are reduced only before they overflow.
+    long maxTermCount = Long.MAX_VALUE / ((long) modulus.getValue() * modulus.getValue());
     for (int holder = 0; holder < points.length; holder++) {
       int[] share = shares[holder];
-      if (share.length != result.length) {
+      if (share.length != sums.length) {
         throw new IllegalArgumentException(
-            "share lengths differ: " + result.length + " and " + share.length);
+            "share lengths differ: " + sums.length + " and " + share.length);
       }
       modulus.checkResidues(share, 0, share.length);
       long coefficient = computeLagrangeCoefficient(target, points, points[holder]);
-      for (int i = 0; i < result.length; i++) {
-        result[i] = modulus.reduce(result[i] + coefficient * share[i]);
+      for (int i = 0; i < sums.length; i++) {
+        sums[i] += coefficient * share[i];
+      }
+      if ((holder + 1) % maxTermCount == 0) {
+        Arrays.setAll(sums, index -> modulus.reduce(sums[index]));
       }
     }
+    int[] result = new int[sums.length];
+    for (int i = 0; i < result.length; i++) {
+      result[i] = modulus.reduce(sums[i]);
+    }
+    Arrays.fill(sums, 0);
     return result;
   }
 

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.nareva.config.Member;
@@ -70,6 +71,13 @@ public final class RoundSpec {
 
   /** An upper bound on the tag and length prefix of a protobuf field. */
   static final int FIELD_OVERHEAD = 6;
+
+  /** A roster equals only itself. */
+  private record Verification(Roster roster, RoundSpec spec) {}
+
+  /** The sites of one process share their roster, and each of them verifies the same bytes. */
+  private static final AtomicReference<@Nullable Verification> LAST_VERIFICATION =
+      new AtomicReference<>();
 
   private final Roster roster;
   private final ByteString bytes;
@@ -163,6 +171,16 @@ public final class RoundSpec {
 
   /** Derives the spec again from the roster and refuses any difference. */
   public static RoundSpec verify(ByteString spec, Roster roster) {
+    Verification last = LAST_VERIFICATION.get();
+    if (last != null && last.roster().equals(roster) && last.spec().bytes.equals(spec)) {
+      return last.spec();
+    }
+    RoundSpec verified = verifyUncached(spec, roster);
+    LAST_VERIFICATION.set(new Verification(roster, verified));
+    return verified;
+  }
+
+  private static RoundSpec verifyUncached(ByteString spec, Roster roster) {
     Spec actual = Documents.parse(Spec.parser(), spec, MAX_SIZE, "spec");
     require(
         actual.getRosterHash().equals(roster.getHash()),

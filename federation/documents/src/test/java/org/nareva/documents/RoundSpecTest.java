@@ -122,6 +122,15 @@ class RoundSpecTest {
   }
 
   @Test
+  void reusesAVerificationOnlyUnderTheSameRoster(@TempDir Path directory) {
+    Roster otherRoster = new TestFederation(directory, 3000, 8, List.of(8)).getRoster();
+    RoundSpec verified = RoundSpec.verify(spec.getBytes(), roster);
+
+    assertThat(RoundSpec.verify(spec.getMessage().toByteString(), roster)).isSameAs(verified);
+    assertRefused(Reason.INVALID_SPEC, () -> RoundSpec.verify(spec.getBytes(), otherRoster));
+  }
+
+  @Test
   void refusesFourKeys() {
     assertRefused(
         Reason.TOO_FEW_KEY_HOLDERS,
