@@ -1,5 +1,6 @@
 package org.nareva.aggregator.state;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -108,12 +109,11 @@ final class CheckIns {
   /** Adds the check-in of one willing {@code site} to that of its {@code region}. */
   static void addSite(CheckIn.Builder region, CheckIn site) {
     region.setSiteCount(region.getSiteCount() + 1);
-    site.getSiteCountsByMinFloorMap().keySet().stream()
-        .max(Integer::compare)
-        .ifPresent(
-            minFloor ->
-                region.putSiteCountsByMinFloor(
-                    minFloor, region.getSiteCountsByMinFloorOrDefault(minFloor, 0) + 1));
+    if (site.getSiteCountsByMinFloorCount() > 0) {
+      int minFloor = Collections.max(site.getSiteCountsByMinFloorMap().keySet());
+      region.putSiteCountsByMinFloor(
+          minFloor, region.getSiteCountsByMinFloorOrDefault(minFloor, 0) + 1);
+    }
   }
 
   /**

@@ -434,10 +434,11 @@ public final class FailureDetector {
         || round.getPhase() != Phase.PHASE_COLLECTING) {
       return timeout;
     }
-    Duration roundAge =
-        Duration.ofNanos(child.silentSinceNanos - roundStartNanos + inheritedAgeNanos);
+    // Duration.dividedBy would compute with BigDecimal, for each site in each evaluation.
+    long roundAgeNanos = child.silentSinceNanos - roundStartNanos + inheritedAgeNanos;
     return Comparators.max(
-            timeout, Comparators.min(roundAge.dividedBy(ROUND_AGE_DIVISOR), ABSENCE_TIMEOUT))
+            timeout,
+            Comparators.min(Duration.ofNanos(roundAgeNanos / ROUND_AGE_DIVISOR), ABSENCE_TIMEOUT))
         .minusNanos(child.outageEndNanos.isEmpty() ? child.getUploadDiscountNanos() : 0);
   }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.nareva.aggregator.state.Commands;
@@ -32,7 +33,8 @@ class CommandBatcherTest {
   private final BlockingQueue<LogEntry> entries = new LinkedBlockingQueue<>();
   private final AppliedState state =
       new AppliedState(Tier.REGIONAL, Path.of("unused"), _ -> {}, () -> true);
-  private CommandBatcher batcher = new CommandBatcher(this::appendEntry, Duration.ofDays(1));
+  private CommandBatcher batcher =
+      new CommandBatcher(this::appendEntry, Duration.ofDays(1), () -> Duration.ZERO);
 
   @Test
   void commandsBehindACommitShareOneEntryAndGetTheirOwnResults() throws Exception {
@@ -64,7 +66,7 @@ class CommandBatcherTest {
 
   @Test
   void commandBehindASlowCommitIsPipelined() throws Exception {
-    batcher = new CommandBatcher(this::appendEntry, GroupCommit.MAX_DELAY);
+    batcher = new CommandBatcher(this::appendEntry, GroupCommit.MAX_DELAY, () -> Duration.ZERO);
     var slow = batcher.propose(createCommand(1), List.of());
     entries.take();
     var next = batcher.propose(VALID, List.of());
@@ -73,6 +75,45 @@ class CommandBatcherTest {
 
     assertThat(next.get()).isEmpty();
     assertThat(slow).isNotDone();
+  }
+
+  @Test
+  void commandsWithinTheMinimumIntervalShareOneEntry() throws Exception {
+    var intervalRequested = new Semaphore(0);
+    var commandsProposed = new Semaphore(0);
+    Duration minInterval = Duration.ofMillis(200);
+    batcher =
+        new CommandBatcher(
+            this::appendEntry,
+            Duration.ofDays(1),
+            () -> {
+              intervalRequested.release();
+              commandsProposed.acquireUninterruptibly();
+              return minInterval;
+            });
+    long startNanos = System.nanoTime();
+    var _ = batcher.propose(createCommand(1), List.of());
+    applyEntry(entries.take());
+    intervalRequested.acquire();
+    var _ = batcher.propose(createCommand(2), List.of());
+    var _ = batcher.propose(createCommand(3), List.of());
+    commandsProposed.release();
+
+    assertThat(Command.parseFrom(entries.take().command()).getBatchCount()).isEqualTo(2);
+    assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(minInterval.toNanos());
+  }
+
+  @Test
+  void commandAfterAFullBatchIgnoresTheMinimumInterval() throws Exception {
+    batcher = new CommandBatcher(this::appendEntry, Duration.ofDays(1), () -> Duration.ofDays(1));
+    ByteString largeSpec = ByteString.copyFrom(new byte[CommandBatcher.FULL_BATCH_SIZE]);
+    var _ = batcher.propose(Commands.createSpec(7, largeSpec), List.of());
+    var next = batcher.propose(VALID, List.of());
+
+    applyEntry(entries.take());
+    applyEntry(entries.take());
+
+    assertThat(next.get()).isEmpty();
   }
 
   @Test
@@ -115,7 +156,7 @@ class CommandBatcherTest {
 
   @Test
   void commandsBehindSlowCommitsAreBoundedAndBatched() throws Exception {
-    batcher = new CommandBatcher(this::appendEntry, Duration.ofMillis(1));
+    batcher = new CommandBatcher(this::appendEntry, Duration.ofMillis(1), () -> Duration.ZERO);
     List<LogEntry> inFlight = new ArrayList<>();
     for (int index = 0; index < GroupCommit.MAX_PENDING_COUNT; index++) {
       assertThat(batcher.propose(createCommand(index + 1), List.of())).isNotDone();
