@@ -14,6 +14,9 @@ final class Shaper {
   private static final double MAX_QUANTUM_SECONDS = 0.05;
   private static final int SLOW_LINK_QUANTUM = 64 * 1024;
   private static final int MIN_QUANTUM = 512;
+  // Busy pipes share one cycle of this length, down to one TCP segment each, as on a real link.
+  private static final double CYCLE_SECONDS = 0.1;
+  private static final int SEGMENT_SIZE = 1448;
   // A busy transmitter may make up for this much scheduling delay of the event loop.
   private static final long MAX_LAG_NANOS = 30_000_000;
   private static final long MAX_BURST_SIZE = 384 * 1024;
@@ -79,12 +82,18 @@ final class Shaper {
     return Math.max(now, busyUntil) + delayNanos;
   }
 
+  private int computeTurnSize() {
+    double shareSize = bytesPerSecond * CYCLE_SECONDS / waitingPipes.size();
+    return isLimited() ? (int) Math.min(quantum, Math.max(SEGMENT_SIZE, shareSize)) : quantum;
+  }
+
   private void servePipes() {
     timerScheduled = false;
     long now = loop.getTime();
     while (!waitingPipes.isEmpty() && busyUntil <= now) {
+      int turnSize = computeTurnSize();
       Pipe pipe = waitingPipes.remove();
-      if (pipe.read(quantum)) {
+      if (pipe.read(turnSize)) {
         waitingPipes.add(pipe);
       }
     }

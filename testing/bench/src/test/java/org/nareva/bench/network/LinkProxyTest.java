@@ -88,6 +88,30 @@ class LinkProxyTest {
   }
 
   @Test
+  void givesEveryBusyConnectionBytesBeforeSeveralHaveFinished() throws Exception {
+    Link link = proxy.createLink(16, Duration.ZERO);
+    List<Socket> dialers = new ArrayList<>();
+    List<Socket> targets = new ArrayList<>();
+    for (int index = 0; index < 60; index++) {
+      dialers.add(dial(link));
+      targets.add(accept());
+    }
+    link.setCut(true);
+    for (Socket target : targets) {
+      target.getOutputStream().write(new byte[48 << 10]);
+    }
+    link.setCut(false);
+
+    for (Socket dialer : dialers.subList(0, 4)) {
+      assertThat(dialer.getInputStream().readNBytes(48 << 10)).hasSize(48 << 10);
+    }
+
+    for (Socket dialer : dialers.subList(4, dialers.size())) {
+      assertThat(dialer.getInputStream().available()).isPositive();
+    }
+  }
+
+  @Test
   void blocksTheSenderWhenTheReceiverDoesNotRead() throws Exception {
     Link link = proxy.createLink(400, Duration.ofMillis(10));
     Socket dialer = dial(link);
