@@ -155,7 +155,7 @@ public final class AggregatorNode implements AutoCloseable {
     services.add(rosters.createService());
     ReaderStore readers = ReaderStore.open(replica.config);
     services.add(new ReaderService(readers));
-    services.add(new LinkService(replica, authorizer, health));
+    services.add(new LinkService(replica, authorizer, health, downloads::findSaturatedRate));
     closers.push(RpcServer.start(replica.config, services, interceptors)::close);
     status = statusHandlers::createStatus;
     stepChecker = health::checkStep;

@@ -253,7 +253,10 @@ public final class GroupClient implements Upstream {
     }
     Operation operation = createOperation("Download", stallTimeout);
     DownloadRequest.Builder request =
-        DownloadRequest.newBuilder().setBlob(blob).setForRound(forRound);
+        DownloadRequest.newBuilder()
+            .setBlob(blob)
+            .setForRound(forRound)
+            .setSendsAcknowledgements(config.getSelf().role() == Role.SITE);
     var nextOffset = new AtomicLong(offset);
     Sink countingSink =
         data -> {

@@ -63,6 +63,7 @@ final class GroupReplicas implements AutoCloseable {
         member.id(),
         ClientInterceptors.intercept(channel, interceptors),
         channel::isUnresponsive,
+        channel::getProgressCount,
         null);
   }
 

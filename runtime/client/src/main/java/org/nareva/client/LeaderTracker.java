@@ -89,6 +89,12 @@ final class LeaderTracker {
     return current != null && current.replica().equals(replica);
   }
 
+  /** Returns whether another member is known to lead. */
+  boolean isFollower(Replica replica) {
+    Leader current = leader.get();
+    return current != null && !current.replica().id().equals(replica.id());
+  }
+
   /** Returns whether a replica other than {@code replica} leads with a term above {@code term}. */
   boolean hasSuccessor(Replica replica, long term) {
     Leader current = leader.get();

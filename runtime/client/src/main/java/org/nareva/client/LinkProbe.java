@@ -6,13 +6,17 @@ import com.google.common.util.concurrent.ListenableFuture;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
+import org.nareva.protocol.v1.ComparisonPlan;
+import org.nareva.protocol.v1.ComparisonRequest;
 import org.nareva.protocol.v1.LinkReport;
 import org.nareva.protocol.v1.LinksGrpc;
 import org.nareva.protocol.v1.PaddingReply;
@@ -54,6 +58,21 @@ public final class LinkProbe implements AutoCloseable {
     return first.compareTo(goal) <= 0 || first.compareTo(THRESHOLD.multipliedBy(3)) > 0
         ? first
         : Comparators.min(first, exchangeBytes(size, TIMEOUT));
+  }
+
+  /** Returns empty if the replica does not answer within {@link #TIMEOUT}. */
+  Optional<ComparisonPlan> requestPlan() {
+    try {
+      return Optional.of(
+          LinksGrpc.newBlockingStub(channel)
+              .withDeadlineAfter(TIMEOUT)
+              .planComparison(ComparisonRequest.getDefaultInstance()));
+    } catch (StatusRuntimeException e) {
+      if (e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED) {
+        return Optional.empty();
+      }
+      throw e;
+    }
   }
 
   boolean isSlow(int size) throws IOException, InterruptedException {

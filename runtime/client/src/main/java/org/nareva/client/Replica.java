@@ -10,6 +10,7 @@ import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ReplicaStatus;
@@ -20,16 +21,27 @@ import org.nareva.transport.Forwarding;
  * One member of a group, and a route to it.
  *
  * @param unresponsive whether the connection that {@code channel} uses has stopped receiving
+ * @param progressCount grows while that connection carries bulk bytes
  * @param relay the peer that forwards the calls, or null for the direct route
  */
-record Replica(String id, Channel channel, BooleanSupplier unresponsive, @Nullable Replica relay) {
+record Replica(
+    String id,
+    Channel channel,
+    BooleanSupplier unresponsive,
+    LongSupplier progressCount,
+    @Nullable Replica relay) {
   Replica(String id, Channel channel) {
-    this(id, channel, () -> false, null);
+    this(id, channel, () -> false, () -> 0, null);
   }
 
   /** Returns the route to this member through {@code peer}. */
   Replica createRouteThrough(Replica peer) {
-    return new Replica(id, Forwarding.createChannel(peer.channel, id), peer.unresponsive, peer);
+    return new Replica(
+        id,
+        Forwarding.createChannel(peer.channel, id),
+        peer.unresponsive,
+        peer.progressCount,
+        peer);
   }
 
   boolean isUnresponsive() {

@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A slow replica is not a failed one: an upload can delay any answer on its connection by
  * seconds. So a wait that is overdue only starts probes. It fails when another replica leads with a
  * higher term, when its connection is unresponsive and another route works, or after {@link
- * Target#stallTimeout} without progress. An upload keeps its route until the transport resets the
- * connection: the leader may only be overloaded, and a new route repeats the bytes in flight.
+ * Target#stallTimeout} without bulk bytes on its connection. An upload keeps its route until the
+ * transport resets the connection: the leader may only be overloaded, and a new route repeats the
+ * bytes in flight.
  */
 final class ReplicaCall<Q, R> implements AutoCloseable {
   /**
@@ -30,7 +31,7 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
    *
    * @param term the leader's term when the attempt started
    * @param successorGrace how long a wait may last before a successor cancels the call
-   * @param stallTimeout how long a wait may last in any case
+   * @param stallTimeout how long a wait may last while no bulk bytes move
    */
   record Target(
       LeaderTracker tracker,
@@ -57,6 +58,7 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
   private final Thread owner = Thread.currentThread();
   private final Queue<R> responses = new ConcurrentLinkedQueue<>();
   private volatile @Nullable Completion completion;
+  private boolean isDetached;
 
   private record Completion(Status status, Metadata trailers) {}
 
@@ -111,6 +113,14 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
     call.halfClose();
   }
 
+  /**
+   * Ends the requests, and lets the call complete after {@link #close}, which saves a round trip.
+   */
+  void finishAndDetach() {
+    isDetached = true;
+    call.halfClose();
+  }
+
   /** Returns the next response of a stream, or null at its successful end. */
   @Nullable R receiveResponse() throws StatusException, InterruptedException {
     waitUntil(this::canReceive);
@@ -135,7 +145,7 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
 
   @Override
   public void close() {
-    if (completion == null) {
+    if (completion == null && !isDetached) {
       call.cancel("the client abandoned the call", null);
       // On a closed connection, gRPC ignores the cancellation and keeps unread messages' buffers.
       call.request(Integer.MAX_VALUE);
@@ -157,6 +167,7 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
             (!keepsRoute && tracker.hasBetterRoute(target.replica()))
                 || (tracker.hasSuccessor(target.replica(), target.term())
                     && System.nanoTime() - startNanos >= target.successorGrace().toNanos());
+    var stall = new StallTimer(target.replica());
     Duration timeout = MIN_PROBE_DELAY;
     Duration nextProbeTime = RESPONSIVE_PROBE_DELAY;
     while (true) {
@@ -168,7 +179,11 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
         throw Status.ABORTED.withDescription("the leader or its route has changed").asException();
       }
       Duration waitTime = Duration.ofNanos(System.nanoTime() - startNanos);
-      if (waitTime.compareTo(target.stallTimeout()) > 0) {
+      Duration stallTime = stall.measureStallTime();
+      // The leadership leaves a slow link, so only a call to a follower must leave it by itself.
+      if ((tracker.isFollower(target.replica()) ? waitTime : stallTime)
+              .compareTo(target.stallTimeout())
+          > 0) {
         throw Status.DEADLINE_EXCEEDED
             .withDescription("no progress for " + target.stallTimeout().toMillis() + " ms")
             .asException();

@@ -26,6 +26,7 @@ final class SubscriptionCall {
   private final RosterFetcher rosters;
   private final Runnable onProgress;
   private final AcknowledgementTimer acknowledgements = new AcknowledgementTimer();
+  private final StallTimer stall;
   private long nextReportNanos = System.nanoTime();
   private long lastRosterProbeNanos = System.nanoTime();
 
@@ -36,6 +37,7 @@ final class SubscriptionCall {
     this.subscriber = subscriber;
     this.rosters = rosters;
     this.onProgress = onProgress;
+    stall = new StallTimer(target.replica());
   }
 
   /** Returns once the leader or the route to it has changed. */
@@ -94,7 +96,8 @@ final class SubscriptionCall {
     if (delay.compareTo(probeDelay) < 0) {
       return probeDelay.minus(delay);
     }
-    if (delay.compareTo(target.stallTimeout()) > 0) {
+    // A heartbeat or its acknowledgement may be waiting behind a transfer.
+    if (Comparators.min(delay, stall.measureStallTime()).compareTo(target.stallTimeout()) > 0) {
       throw Status.DEADLINE_EXCEEDED
           .withDescription("no heartbeat was acknowledged for " + delay.toMillis() + " ms")
           .asException();

@@ -10,6 +10,7 @@ import org.nareva.config.Member;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
 import org.nareva.config.Roster;
+import org.nareva.protocol.v1.ComparisonPlan;
 import org.nareva.protocol.v1.LinkReport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -110,6 +111,7 @@ public final class TransferMonitor {
   /**
    * The leader's link also carries the other children, so it gets only this child's share of the
    * bytes. Equal links then take equally long, and so does a child whose own link is the slow one.
+   * While transfers take turns, few children share that link, and the leader's rate counts too.
    */
   private void compareLinks(int childCount) throws IOException, InterruptedException {
     LeaderTracker.Leader known = tracker.getLeader();
@@ -128,7 +130,19 @@ public final class TransferMonitor {
     Member follower = followers.get(ThreadLocalRandom.current().nextInt(followers.size()));
     int shareSize = LinkProbe.SIZE / (childCount + 1);
     try (var leaderProbe = new LinkProbe(config, leader)) {
-      Duration leaderDuration = leaderProbe.measureExchange(shareSize, LinkProbe.THRESHOLD);
+      ComparisonPlan plan = leaderProbe.requestPlan().orElse(null);
+      if (plan != null && plan.getIsDeclined()) {
+        return;
+      }
+      Duration leaderDuration =
+          plan == null
+              ? LinkProbe.TIMEOUT
+              : leaderProbe.measureExchange(shareSize, LinkProbe.THRESHOLD);
+      int confirmationSize = shareSize;
+      if (plan != null && plan.getSaturatedMillis() > leaderDuration.toMillis()) {
+        leaderDuration = Duration.ofMillis(plan.getSaturatedMillis());
+        confirmationSize = LinkProbe.SIZE;
+      }
       LinkReport.Builder report =
           LinkReport.newBuilder().setLeaderId(leaderId).setLeaderMillis(leaderDuration.toMillis());
       if (leaderDuration.compareTo(LinkProbe.THRESHOLD) <= 0) {
@@ -142,8 +156,8 @@ public final class TransferMonitor {
         if (duration.compareTo(goal) < 0) {
           duration = probe.measureExchange(LinkProbe.SIZE, FAST_DURATION);
         }
-        // The child's own link may have recovered between the two measurements.
-        if (duration.compareTo(goal) < 0 && leaderProbe.isSlow(shareSize)) {
+        // The child's own link may have recovered meanwhile, and a low rate may have another cause.
+        if (duration.compareTo(goal) < 0 && leaderProbe.isSlow(confirmationSize)) {
           probe.sendReport(report.setFollowerMillis(Math.max(1, duration.toMillis())).build());
         }
       }

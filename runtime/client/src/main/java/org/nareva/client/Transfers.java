@@ -40,6 +40,8 @@ final class Transfers {
   /** A relay passes on only whole chunks, and the leader hears nothing between two. */
   private static final int RELAYED_CHUNK_SIZE = 16 << 10;
 
+  private static final int FOLLOWER_BLOCK_SIZE = 128 << 10;
+
   /** A transfer that is still progressing at this deadline resumes in a new call. */
   private static final Duration STREAM_TIMEOUT = Duration.ofMinutes(30);
 
@@ -149,20 +151,59 @@ final class Transfers {
   static void downloadBlob(Target target, DownloadRequest request, Upstream.Sink sink)
       throws IOException, StatusException, InterruptedException {
     try (var call = new ReplicaCall<>(target, AggregatorGrpc.getDownloadMethod(), STREAM_TIMEOUT)) {
-      call.sendOnlyRequest(request);
+      if (request.getSendsAcknowledgements()) {
+        call.enqueueRequest(request);
+      } else {
+        call.sendOnlyRequest(request);
+      }
       BlobRef blob = request.getBlob();
       long offset = request.getOffset();
+      long blockOffset = offset;
+      long blockStartNanos = System.nanoTime();
       for (DownloadChunk chunk; (chunk = call.receiveResponse()) != null; ) {
         ByteString data = chunk.getData();
         offset += data.size();
         if (offset > blob.getSize()) {
           throw createProtocolError("the stream exceeds the size of " + blob.getSize());
         }
+        long sinkStartNanos = System.nanoTime();
         sink.accept(data.asReadOnlyByteBuffer());
+        blockStartNanos += System.nanoTime() - sinkStartNanos;
+        if (chunk.getNeedsAcknowledgement() && request.getSendsAcknowledgements()) {
+          if (offset == blob.getSize()) {
+            call.finishAndDetach();
+            return;
+          }
+          // The leadership may have left a slow link, and a move repeats only one short window.
+          if (target.tracker().hasSuccessor(target.replica(), target.term())) {
+            throw Status.ABORTED.withDescription("the leader has changed").asException();
+          }
+          call.enqueueRequest(DownloadRequest.newBuilder().setOffset(offset).build());
+        }
+        if (offset < blob.getSize()) {
+          requireTimelyFollower(target, blockStartNanos);
+        }
+        if (offset - blockOffset >= FOLLOWER_BLOCK_SIZE) {
+          blockOffset = offset;
+          blockStartNanos = System.nanoTime();
+        }
       }
       if (offset < blob.getSize()) {
         throw createProtocolError("the stream ended at %d of %d".formatted(offset, blob.getSize()));
       }
+    }
+  }
+
+  /** Small chunks must not keep a download at a follower whose link is slow. */
+  private static void requireTimelyFollower(Target target, long blockStartNanos)
+      throws StatusException {
+    if (target.tracker().isFollower(target.replica())
+        && System.nanoTime() - blockStartNanos > target.stallTimeout().toNanos()) {
+      throw Status.DEADLINE_EXCEEDED
+          .withDescription(
+              "a follower sent under %d bytes in %d ms"
+                  .formatted(FOLLOWER_BLOCK_SIZE, target.stallTimeout().toMillis()))
+          .asException();
     }
   }
 

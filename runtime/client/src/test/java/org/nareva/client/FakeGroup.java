@@ -169,7 +169,22 @@ final class FakeGroup implements AutoCloseable {
     }
 
     @Override
-    public void download(DownloadRequest request, StreamObserver<DownloadChunk> responses) {
+    public StreamObserver<DownloadRequest> download(StreamObserver<DownloadChunk> responses) {
+      return new StreamObserver<>() {
+        @Override
+        public void onNext(DownloadRequest request) {
+          sendBlob(request, responses);
+        }
+
+        @Override
+        public void onError(Throwable cause) {}
+
+        @Override
+        public void onCompleted() {}
+      };
+    }
+
+    private void sendBlob(DownloadRequest request, StreamObserver<DownloadChunk> responses) {
       runStep("download", request.getOffset());
       requireBlob();
       for (int offset = (int) request.getOffset(); offset < blob.size(); offset += CHUNK_SIZE) {

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * Makes a server write at the intervals of {@link StallPolicy} on a connection that is in use, for
  * the client's {@link StallDetector}. A client's ping cannot replace this: on a slow link it waits
  * for seconds behind an upload.
+ *
+ * <p>While bulk bytes arrive, some heartbeats are padded to a bulk read. An uploading client
+ * thereby sees progress within a flow-control window.
  */
 final class HeartbeatSender extends ConnectionTicker {
   /** Unassigned, so a receiver discards the frame (RFC 9113, section 5.5). */
@@ -23,7 +26,12 @@ final class HeartbeatSender extends ConnectionTicker {
   /** Exceeds a subscription's messages. */
   private static final int MIN_BULK_READ_SIZE = 512;
 
+  private static final int PADDING_INTERVAL_TICKS = 2_000 / TICK_MILLIS;
+  private static final byte[] PADDING = new byte[2 * MIN_BULK_READ_SIZE];
+
   private boolean readSinceTick;
+  private boolean readSincePadding;
+  private int ticksSincePadding;
   private int ticksUntilWrite;
 
   private HeartbeatSender(IntSupplier subscriptionCount) {
@@ -59,6 +67,7 @@ final class HeartbeatSender extends ConnectionTicker {
     // A new call may be waiting behind the rest of a cancelled upload.
     if (isBulkRead(message)) {
       readSinceTick = true;
+      readSincePadding = true;
       restartWait();
     }
     context.fireChannelRead(message);
@@ -87,7 +96,14 @@ final class HeartbeatSender extends ConnectionTicker {
     boolean isInUse = readSinceTick || hasActiveCalls(http2);
     readSinceTick = false;
     ticksUntilWrite = Math.max(0, ticksUntilWrite - 1);
-    if (http2 != null && isInUse && ticksUntilWrite == 0) {
+    readSincePadding &= isInUse;
+    ticksSincePadding = readSincePadding ? ticksSincePadding + 1 : 0;
+    boolean isPadded = ticksSincePadding >= PADDING_INTERVAL_TICKS;
+    if (isPadded) {
+      readSincePadding = false;
+      ticksSincePadding = 0;
+    }
+    if (http2 != null && isInUse && (ticksUntilWrite == 0 || isPadded)) {
       // A failed write closes the connection, which gRPC reports.
       var _ =
           ((Http2ConnectionHandler) http2.handler())
@@ -97,7 +113,7 @@ final class HeartbeatSender extends ConnectionTicker {
                   FRAME_TYPE,
                   0,
                   new Http2Flags(),
-                  Unpooled.EMPTY_BUFFER,
+                  isPadded ? Unpooled.wrappedBuffer(PADDING) : Unpooled.EMPTY_BUFFER,
                   http2.newPromise());
       http2.flush();
     }

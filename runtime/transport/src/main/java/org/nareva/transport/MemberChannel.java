@@ -61,6 +61,14 @@ public final class MemberChannel extends ManagedChannel {
     return stalls.isUnresponsive();
   }
 
+  /**
+   * Returns a number that grows while bulk bytes move in either direction, even within one message.
+   * Heartbeats and their acknowledgements leave it unchanged.
+   */
+  public long getProgressCount() {
+    return stalls.getBulkReadCount();
+  }
+
   private static HandshakeInputs readInputs(NodeConfig config, Member lastTarget) {
     Optional<Member> listed = config.getRoster().findMember(lastTarget.id());
     // The trust manager refuses a member that is no longer listed.

@@ -35,6 +35,9 @@ final class StallDetector extends ConnectionTicker {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     policy.recordRead(getWaitTime());
+    if (HeartbeatSender.isBulkRead(message)) {
+      policy.recordBulkRead();
+    }
     context.fireChannelRead(message);
   }
 

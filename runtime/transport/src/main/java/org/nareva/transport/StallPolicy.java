@@ -28,6 +28,7 @@ final class StallPolicy {
   private long silentTicks;
 
   private long responsiveTicks;
+  private long bulkReadCount;
 
   /**
    * Returns the ticks until a server's next write, {@code waitTime} after the last start of a call
@@ -50,6 +51,14 @@ final class StallPolicy {
     }
     isReplaced = false;
     silentTicks = (long) MIN_WRITE_INTERVAL_TICKS - computeWriteIntervalTicks(waitTime);
+  }
+
+  synchronized void recordBulkRead() {
+    bulkReadCount++;
+  }
+
+  synchronized long getBulkReadCount() {
+    return bulkReadCount;
   }
 
   /**

@@ -19,16 +19,19 @@ import io.grpc.Status;
 import java.net.SocketAddress;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.nareva.protocol.v1.AggregatorGrpc;
 
 /**
- * Counts a connection's bidirectional calls. They stay open between rounds and carry their own
+ * Counts a connection's subscriptions. They stay open between rounds and carry their own
  * heartbeats, so a {@link ConnectionTicker} ignores them.
  */
 final class SubscriptionCounters {
   private SubscriptionCounters() {}
 
   private static boolean isSubscription(MethodDescriptor<?, ?> method) {
-    return method.getType() == MethodDescriptor.MethodType.BIDI_STREAMING;
+    return method
+        .getFullMethodName()
+        .equals(AggregatorGrpc.getSubscribeMethod().getFullMethodName());
   }
 
   static final class ServerCounter implements ServerInterceptor {

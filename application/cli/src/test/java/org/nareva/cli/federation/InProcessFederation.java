@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.fail;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
-import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
@@ -444,7 +443,7 @@ final class InProcessFederation implements AutoCloseable {
           call.close(Status.UNAVAILABLE, new Metadata());
           return new ServerCall.Listener<>() {};
         }
-        if (call.getMethodDescriptor().getType() != MethodDescriptor.MethodType.BIDI_STREAMING) {
+        if (!"Subscribe".equals(call.getMethodDescriptor().getBareMethodName())) {
           return next.startCall(filterResponses(call), headers);
         }
         // A subscription outlives the start of a fault: it loses its views, and then ends.

@@ -11,6 +11,7 @@ import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.grpc.stub.BlockingClientCall;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
@@ -19,6 +20,7 @@ import java.net.URI;
 import java.net.URLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CountDownLatch;
@@ -105,6 +107,39 @@ class SlowReaderTest {
     federation.resumeTraining();
 
     assertThat(federation.awaitResult(1).getSiteCount()).isEqualTo(8);
+  }
+
+  /** They exceed the downloads that may start at once, so the last ones first get empty chunks. */
+  @Test
+  void downloadsWithoutAcknowledgementsGetOneWindowAndPassOnTheirTurn() throws Exception {
+    DownloadRequest request =
+        DownloadRequest.newBuilder().setBlob(weights).setSendsAcknowledgements(true).build();
+    List<BlockingClientCall<DownloadRequest, DownloadChunk>> calls = new ArrayList<>();
+    for (int site = 0; site < 4; site++) {
+      ManagedChannel channel =
+          Channels.open(
+              federation.directory.loadNode("region-0-site-" + site),
+              federation.roster.findMember(REGIONAL_ID).orElseThrow());
+      readers.register(channel::shutdownNow);
+      for (int count = 0; count < 6; count++) {
+        calls.add(AggregatorGrpc.newBlockingV2Stub(channel).download());
+        calls.getLast().write(request);
+      }
+    }
+
+    for (var call : calls.reversed()) {
+      for (int size = 0; size < 64 << 10; ) {
+        size += call.read(1, TimeUnit.MINUTES).getData().size();
+      }
+    }
+    var first = calls.getFirst();
+    assertThat(first.write(DownloadRequest.newBuilder().setOffset(-1).build())).isTrue();
+    first.halfClose();
+    long size = 64 << 10;
+    for (DownloadChunk chunk; (chunk = first.read(1, TimeUnit.MINUTES)) != null; ) {
+      size += chunk.getData().size();
+    }
+    assertThat(size).isEqualTo(weights.getSize());
   }
 
   @Test

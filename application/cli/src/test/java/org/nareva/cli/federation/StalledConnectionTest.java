@@ -3,6 +3,7 @@ package org.nareva.cli.federation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -37,7 +38,10 @@ import org.nareva.config.Schedule;
 import org.nareva.config.Settings;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.DownloadChunk;
+import org.nareva.protocol.v1.DownloadRequest;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.ReplicaStatus;
@@ -46,6 +50,8 @@ import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.StatusRequest;
 import org.nareva.protocol.v1.UploadChunk;
 import org.nareva.storage.BlobId;
+import org.nareva.transport.Channels;
+import org.nareva.transport.MemberChannel;
 import org.nareva.transport.RpcServer;
 
 /** A site's real client and transport, against three mock replicas behind a faulty network. */
@@ -59,10 +65,13 @@ class StalledConnectionTest {
   /** Below the 30 s after which gRPC's keepalive closes a connection. */
   private static final Duration VIEW_TIMEOUT = Duration.ofSeconds(19);
 
+  private static final ByteString CHUNK = ByteString.copyFrom(new byte[128 << 10]);
+
   @TempDir Path directory;
   private final FaultyNetwork network = new FaultyNetwork();
   private final List<RpcServer> servers = new ArrayList<>();
   private final AtomicInteger reservationCount = new AtomicInteger();
+  private final AtomicInteger downloadCount = new AtomicInteger();
 
   /**
    * The sources of the mock leader's calls. A link probe has its own connection, and is omitted.
@@ -130,6 +139,41 @@ class StalledConnectionTest {
 
     assertThat(reservationCount).hasValue(1);
     assertThat(leaderConnections).hasSize(1);
+  }
+
+  /** The chunk takes 6.5 s, and a read's first stall timeout is 4 s. */
+  @Test
+  void keepsDownloadWhileTheBytesOfOneChunkArrive() throws Exception {
+    getSiteLink(LEADER_ID).bytesPerSecond = 20_000;
+    ByteString.Output content = ByteString.newOutput();
+
+    client.download(
+        BlobRef.newBuilder().setSize(CHUNK.size()).build(),
+        0,
+        data -> ByteString.copyFrom(data).writeTo(content),
+        VIEW_TIMEOUT);
+
+    assertThat(content.toByteString()).isEqualTo(CHUNK);
+    assertThat(downloadCount).hasValue(1);
+  }
+
+  @Test
+  void seesProgressOfAnUploadWithinItsFlowControlWindow() throws Exception {
+    MemberChannel channel =
+        Channels.open(site, site.getRoster().findMember(LEADER_ID).orElseThrow());
+    try {
+      var _ = AggregatorGrpc.newBlockingStub(channel).getStatus(StatusRequest.getDefaultInstance());
+      long initialCount = channel.getProgressCount();
+      getSiteLink(LEADER_ID).bytesPerSecond = 20_000;
+
+      StreamObserver<UploadChunk> upload =
+          AggregatorGrpc.newStub(channel).upload(new IgnoringObserver<>());
+      upload.onNext(UploadChunk.newBuilder().setData(CHUNK.concat(CHUNK)).build());
+
+      InProcessFederation.waitUntil(() -> channel.getProgressCount() > initialCount);
+    } finally {
+      channel.shutdownNow();
+    }
   }
 
   @Test
@@ -204,6 +248,17 @@ class StalledConnectionTest {
     response.onCompleted();
   }
 
+  private static class IgnoringObserver<T> implements StreamObserver<T> {
+    @Override
+    public void onNext(T message) {}
+
+    @Override
+    public void onError(Throwable failure) {}
+
+    @Override
+    public void onCompleted() {}
+  }
+
   private final class ConnectionRecorder implements ServerInterceptor {
     @Override
     public <Q, R> ServerCall.Listener<Q> interceptCall(
@@ -230,18 +285,19 @@ class StalledConnectionTest {
     @Override
     public StreamObserver<ChildReport> subscribe(StreamObserver<RoundView> response) {
       assertThat(isLeader).isTrue();
-      return new StreamObserver<>() {
+      return new IgnoringObserver<>() {
         @Override
         public void onNext(ChildReport report) {
           response.onNext(RoundView.newBuilder().setRound(1).build());
         }
-
-        @Override
-        public void onError(Throwable failure) {}
-
-        @Override
-        public void onCompleted() {}
       };
+    }
+
+    @Override
+    public StreamObserver<DownloadRequest> download(StreamObserver<DownloadChunk> response) {
+      downloadCount.incrementAndGet();
+      sendReply(response, DownloadChunk.newBuilder().setData(CHUNK).build());
+      return new IgnoringObserver<>();
     }
 
     @Override

@@ -1,10 +1,14 @@
 package org.nareva.aggregator.health;
 
 import io.grpc.stub.StreamObserver;
+import java.util.OptionalDouble;
+import java.util.function.Supplier;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
 import org.nareva.client.LinkProbe;
+import org.nareva.protocol.v1.ComparisonPlan;
+import org.nareva.protocol.v1.ComparisonRequest;
 import org.nareva.protocol.v1.LinkReport;
 import org.nareva.protocol.v1.LinkReportReply;
 import org.nareva.protocol.v1.LinksGrpc;
@@ -17,11 +21,26 @@ public final class LinkService extends LinksGrpc.LinksImplBase {
   private final LocalReplica replica;
   private final Authorizer authorizer;
   private final HealthMonitor health;
+  private final Supplier<OptionalDouble> saturatedRate;
+  private final ComparisonPlanner planner = new ComparisonPlanner();
 
-  public LinkService(LocalReplica replica, Authorizer authorizer, HealthMonitor health) {
+  /** {@code saturatedRate} has the transfers' bytes per second while one waits for its turn. */
+  public LinkService(
+      LocalReplica replica,
+      Authorizer authorizer,
+      HealthMonitor health,
+      Supplier<OptionalDouble> saturatedRate) {
+    this.saturatedRate = saturatedRate;
     this.replica = replica;
     this.authorizer = authorizer;
     this.health = health;
+  }
+
+  @Override
+  public void planComparison(ComparisonRequest request, StreamObserver<ComparisonPlan> response) {
+    var _ = authorizer.requireReader();
+    MethodBinder.sendReply(
+        response, () -> planner.planComparison(saturatedRate.get(), System.nanoTime()));
   }
 
   @Override

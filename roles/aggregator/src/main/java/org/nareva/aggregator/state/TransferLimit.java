@@ -7,15 +7,14 @@ import java.util.Deque;
  * Measures the transfers that share a bottleneck, and decides how many may run at once. Further
  * ones would add no throughput, overflow the link's queue, and all finish late. Not thread-safe.
  *
- * <p>The limit lets each transfer have {@link #MIN_SHARE}. For peers whose own links are slower, it
- * also doubles for as long as that raises the total rate. Rates are in bytes per second, and time
- * counts only while a transfer is active.
+ * <p>The limit lets each transfer have a rate of {@code minShare}. For peers whose own links are
+ * slower, it also doubles for as long as that raises the total rate. Rates are in bytes per second,
+ * and time counts only while a transfer is active.
  */
 public final class TransferLimit {
   /** The mean {@code rate} and number of active transfers during {@code seconds}. */
   public record Window(double rate, double activeCount, double seconds) {}
 
-  private static final double MIN_SHARE = 64 << 10;
   private static final long MIN_BYTES_IN_FLIGHT = 4 << 20;
   private static final double SAMPLE_SECONDS = 1;
   private static final int SAMPLE_COUNT = 2;
@@ -28,6 +27,7 @@ public final class TransferLimit {
   private static final double DECAY_FACTOR = 0.9;
   private static final double TOLERANCE_FACTOR = 0.95;
 
+  private final double minShare;
   private final int minCount;
   private final int maxCount;
   private final Deque<Window> samples = new ArrayDeque<>();
@@ -47,7 +47,8 @@ public final class TransferLimit {
   /** Half of the limit for slow peers. */
   private double baseCount;
 
-  public TransferLimit(int minCount, int maxCount, long nowNanos) {
+  public TransferLimit(double minShare, int minCount, int maxCount, long nowNanos) {
+    this.minShare = minShare;
     this.minCount = minCount;
     this.maxCount = maxCount;
     updatedAtNanos = nowNanos;
@@ -70,7 +71,7 @@ public final class TransferLimit {
   }
 
   public int getLimit(long nowNanos) {
-    double count = Math.max(getWindow(nowNanos).rate() / MIN_SHARE, 2 * baseCount);
+    double count = Math.max(getWindow(nowNanos).rate() / minShare, 2 * baseCount);
     return Math.clamp(Math.round(count), minCount, maxCount);
   }
 

@@ -1,18 +1,16 @@
 package org.nareva.aggregator.transfers;
 
-import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Context;
-import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.ServerCall;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalDouble;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import org.nareva.aggregator.AggregatorEvent;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.nareva.aggregator.group.GroupFailures;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.serving.FileLease;
@@ -20,6 +18,7 @@ import org.nareva.aggregator.serving.FileSource;
 import org.nareva.aggregator.serving.StreamQuota;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.client.Blobs;
+import org.nareva.config.Member;
 import org.nareva.config.Role;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
@@ -29,11 +28,10 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.replication.Payloads;
 import org.nareva.storage.BlobId;
 import org.nareva.transport.Callers;
-import org.nareva.transport.Refusals;
 
 /**
  * Streams models and version artifacts, as fast as each client's flow control allows. Rounds and
- * readers have separate quotas.
+ * readers have separate quotas. Sites take turns while the link is full.
  */
 public final class Downloads {
   /** At the national tier: the model, and a version's four input files at once. */
@@ -43,14 +41,15 @@ public final class Downloads {
   private static final int MAX_ROUND_STREAMS_PER_MEMBER = 2;
   private static final int MAX_READER_STREAMS = 128;
   private static final int MAX_READER_STREAMS_PER_MEMBER = 8;
-  private static final int CHUNK_SIZE = 128 * 1024;
 
   private final LocalReplica replica;
   private final FileSource readerFiles;
-  private final ArrayPool arrays = new ArrayPool(CHUNK_SIZE);
-  private final StreamQuota<Stream> roundQuota;
-  private final StreamQuota<Stream> readerQuota =
-      new StreamQuota<>(MAX_READER_STREAMS_PER_MEMBER, MAX_READER_STREAMS, Stream::getIdleTime);
+  private final ArrayPool arrays = new ArrayPool(DownloadWindow.MAX_CHUNK_SIZE);
+  private final DownloadScheduler scheduler = new DownloadScheduler();
+  private final StreamQuota<DownloadStream> roundQuota;
+  private final StreamQuota<DownloadStream> readerQuota =
+      new StreamQuota<>(
+          MAX_READER_STREAMS_PER_MEMBER, MAX_READER_STREAMS, DownloadStream::getIdleTime);
   private final Map<String, Semaphore> readerPermits = new ConcurrentHashMap<>();
 
   /** The file that each member requested last for a round. */
@@ -69,15 +68,67 @@ public final class Downloads {
                 replica.tier == Tier.NATIONAL
                     ? MAX_ROUND_STREAMS_PER_MEMBER * replica.getRoster().getRegionIds().size()
                     : 0),
-            Stream::getIdleTime);
+            DownloadStream::getIdleTime);
   }
 
-  /** Starts a download. {@code onProgress} runs after each chunk. */
-  void start(
-      String callerId,
-      DownloadRequest request,
-      ServerCallStreamObserver<DownloadChunk> response,
-      Runnable onProgress)
+  /**
+   * Serves one call. {@code authorizer} returns the request as the caller may make it, and {@code
+   * activityListener} receives a site's id whenever it acknowledges bytes.
+   */
+  ServerCall.Listener<DownloadRequest> createListener(
+      ServerCall<DownloadRequest, DownloadChunk> call,
+      UnaryOperator<DownloadRequest> authorizer,
+      Consumer<String> activityListener) {
+    Member caller = Callers.getCaller();
+    var stream = new DownloadStream(call, replica, arrays, scheduler);
+    call.request(1);
+    return new ServerCall.Listener<>() {
+      private boolean hasRequest;
+
+      @Override
+      public void onMessage(DownloadRequest request) {
+        if (hasRequest) {
+          stream.recordAcknowledgement(request.getOffset());
+          if (caller.role() == Role.SITE) {
+            activityListener.accept(caller.id());
+          }
+        } else {
+          hasRequest = true;
+          try {
+            startStream(caller.id(), authorizer.apply(request), stream);
+          } catch (IOException | InterruptedException e) {
+            throw GroupFailures.convertToRefusal(e);
+          }
+        }
+        call.request(1);
+      }
+
+      @Override
+      public void onHalfClose() {
+        if (!hasRequest) {
+          throw new RefusedException(Reason.MALFORMED, "the download has no request");
+        }
+        stream.finishAcknowledgements();
+      }
+
+      @Override
+      public void onReady() {
+        stream.sendAvailable();
+      }
+
+      @Override
+      public void onCancel() {
+        stream.release();
+      }
+
+      @Override
+      public void onComplete() {
+        stream.release();
+      }
+    };
+  }
+
+  private void startStream(String callerId, DownloadRequest request, DownloadStream stream)
       throws IOException, InterruptedException {
     replica.requireReady();
     BlobId id = Blobs.toId(request.getBlob());
@@ -92,22 +143,13 @@ public final class Downloads {
             ? new FileLease(Objects.requireNonNull(summary))
             : request.getForRound()
                 ? leaseRoundFile(callerId, id, request.getOffset())
-                : leaseReaderFile(callerId, request.getBlob(), response);
-    Stream stream;
-    try {
-      stream = new Stream(lease, request, response, onProgress);
-    } catch (IOException e) {
-      lease.close();
-      throw e;
-    }
+                : leaseReaderFile(callerId, request.getBlob(), stream);
+    StreamQuota<DownloadStream> quota = request.getForRound() ? roundQuota : readerQuota;
     // A version waits for a region's download, so its chunks queue for the event loop.
     boolean isUrgent = isSummary || (replica.tier == Tier.NATIONAL && request.getForRound());
-    response.setOnReadyThreshold((isUrgent ? 4 : 1) * CHUNK_SIZE);
-    response.setOnCancelHandler(stream::release);
-    response.setOnReadyHandler(stream::sendAvailable);
+    stream.openFile(lease, request, isUrgent ? 4 : 1, () -> quota.removeStream(stream));
     try {
-      stream
-          .quota
+      quota
           .admitStream(callerId, stream)
           .ifPresent(
               replaced ->
@@ -116,7 +158,12 @@ public final class Downloads {
     } catch (RefusedException e) {
       stream.abort(e);
     }
-    stream.sendAvailable();
+    stream.start();
+  }
+
+  /** Returns the downloads' bytes per second while one waits for its turn. */
+  public OptionalDouble findSaturatedRate() {
+    return scheduler.findSaturatedRate();
   }
 
   /** Regions and readers take a national replica's {@code NOT_FOUND} for the loss of the file. */
@@ -147,8 +194,7 @@ public final class Downloads {
    * A call counts until gRPC closes it, which for an aborted stream needs the client to read. So a
    * site's own readers leave most of its calls to its rounds.
    */
-  private FileLease leaseReaderFile(
-      String callerId, BlobRef file, ServerCallStreamObserver<DownloadChunk> response)
+  private FileLease leaseReaderFile(String callerId, BlobRef file, DownloadStream stream)
       throws IOException, InterruptedException {
     Semaphore permits =
         readerPermits.computeIfAbsent(callerId, _ -> new Semaphore(MAX_READER_STREAMS_PER_MEMBER));
@@ -158,91 +204,6 @@ public final class Downloads {
           callerId + " has " + MAX_READER_STREAMS_PER_MEMBER + " downloads in progress");
     }
     Context.current().addListener(_ -> permits.release(), Runnable::run);
-    // Empty chunks restart the client's stall timeout while a region fetches the file.
-    return readerFiles.leaseFile(file, () -> response.onNext(DownloadChunk.getDefaultInstance()));
-  }
-
-  /** Synchronized, because another call's handler may abort it. */
-  private final class Stream {
-    private final FileLease lease;
-    private final FileChannel file;
-    private final long size;
-    private final StreamQuota<Stream> quota;
-    private final ServerCallStreamObserver<DownloadChunk> response;
-    private final Runnable onProgress;
-    private volatile long lastActiveNanos = System.nanoTime();
-    private long offset;
-    private boolean ended;
-
-    Stream(
-        FileLease lease,
-        DownloadRequest request,
-        ServerCallStreamObserver<DownloadChunk> response,
-        Runnable onProgress)
-        throws IOException {
-      this.lease = lease;
-      this.response = response;
-      this.onProgress = onProgress;
-      file = FileChannel.open(lease.path());
-      offset = request.getOffset();
-      size = request.getBlob().getSize();
-      quota = request.getForRound() ? roundQuota : readerQuota;
-    }
-
-    Duration getIdleTime() {
-      return Duration.ofNanos(System.nanoTime() - lastActiveNanos);
-    }
-
-    synchronized void sendAvailable() {
-      if (ended) {
-        return;
-      }
-      ByteBuffer buffer = ByteBuffer.wrap(arrays.acquire());
-      try {
-        while (offset < size && response.isReady()) {
-          int length = file.read(buffer.clear(), offset);
-          if (length < 0) {
-            throw new IOException("a stored file is shorter than its size of " + size);
-          }
-          // onNext serializes the chunk before it returns, so the buffer can be reused.
-          response.onNext(
-              DownloadChunk.newBuilder()
-                  .setData(UnsafeByteOperations.unsafeWrap(buffer.array(), 0, length))
-                  .build());
-          offset += length;
-          lastActiveNanos = System.nanoTime();
-          onProgress.run();
-        }
-        if (offset >= size) {
-          release();
-          response.onCompleted();
-        }
-      } catch (IOException e) {
-        abort(GroupFailures.convertToRefusal(e));
-      } finally {
-        arrays.release(buffer.array());
-      }
-    }
-
-    synchronized void abort(RefusedException refusal) {
-      if (!ended) {
-        release();
-        response.onError(Refusals.toStatusException(refusal));
-      }
-    }
-
-    synchronized void release() {
-      if (ended) {
-        return;
-      }
-      ended = true;
-      quota.removeStream(this);
-      lease.close();
-      try {
-        file.close();
-      } catch (IOException e) {
-        replica.listener.accept(new AggregatorEvent.StepFailed("Download", e));
-      }
-    }
+    return readerFiles.leaseFile(file, stream::sendEmptyChunk);
   }
 }

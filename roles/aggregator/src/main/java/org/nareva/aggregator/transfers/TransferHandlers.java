@@ -3,8 +3,6 @@ package org.nareva.aggregator.transfers;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
-import java.io.IOException;
-import org.nareva.aggregator.group.GroupFailures;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rounds.ChildMonitor;
 import org.nareva.aggregator.rounds.RoundRole;
@@ -15,7 +13,6 @@ import org.nareva.config.Member;
 import org.nareva.config.Role;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.CopyRequest;
-import org.nareva.protocol.v1.DownloadChunk;
 import org.nareva.protocol.v1.DownloadRequest;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.UploadChunk;
@@ -83,30 +80,24 @@ public final class TransferHandlers {
         marshaller.attachTo(AggregatorGrpc.getUploadCopyMethod()),
         ServerCalls.asyncClientStreamingCall(this::receiveCopy));
     binder.bindMethod(
-        AggregatorGrpc.getDownloadMethod(), ServerCalls.asyncServerStreamingCall(this::download));
+        AggregatorGrpc.getDownloadMethod(),
+        (call, _) ->
+            downloads.createListener(call, this::authorizeDownload, children::recordActivity));
   }
 
   private StreamObserver<UploadChunk> receiveCopy(StreamObserver<Receipt> response) {
     return uploads.openStream(authorizer.requireChild(), response, /* isCopy= */ true);
   }
 
-  private void download(DownloadRequest request, StreamObserver<DownloadChunk> response) {
+  private DownloadRequest authorizeDownload(DownloadRequest request) {
     // A restored national group fetches a region's copies, and another region its held summary.
     Member caller = Callers.getCaller();
     boolean isHeldSummary =
         caller.role() == Role.REGION && replica.heldSummaries.containsKey(request.getBlob());
     if (isHeldSummary || (caller.role() == Role.NATIONAL && replica.tier == Tier.REGIONAL)) {
-      request = request.toBuilder().setForRound(true).build();
-    } else {
-      authorizer.requireReader();
+      return request.toBuilder().setForRound(true).build();
     }
-    Runnable onProgress =
-        caller.role() == Role.SITE ? () -> children.recordActivity(caller.id()) : () -> {};
-    try {
-      downloads.start(
-          caller.id(), request, (ServerCallStreamObserver<DownloadChunk>) response, onProgress);
-    } catch (IOException | InterruptedException e) {
-      throw GroupFailures.convertToRefusal(e);
-    }
+    authorizer.requireReader();
+    return request;
   }
 }

@@ -3,8 +3,10 @@ package org.nareva.aggregator.unmasking;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.grpc.CallOptions;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ClientCalls;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -171,9 +173,11 @@ final class QueuedSummary implements AutoCloseable {
     ManagedChannel channel = Channels.open(replica.config, source);
     try (FileChannel output = FileChannel.open(file, CREATE_NEW, WRITE)) {
       Iterator<DownloadChunk> chunks =
-          AggregatorGrpc.newBlockingStub(channel)
-              .withDeadlineAfter(replica.getSchedule().grace())
-              .download(DownloadRequest.newBuilder().setBlob(summary).build());
+          ClientCalls.blockingServerStreamingCall(
+              channel,
+              AggregatorGrpc.getDownloadMethod(),
+              CallOptions.DEFAULT.withDeadlineAfter(replica.getSchedule().grace()),
+              DownloadRequest.newBuilder().setBlob(summary).build());
       while (size <= summary.getSize() && chunks.hasNext()) {
         ByteBuffer data = chunks.next().getData().asReadOnlyByteBuffer();
         int length = data.remaining();
