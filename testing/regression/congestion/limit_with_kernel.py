@@ -1,7 +1,7 @@
-"""Runs one region behind a congested link. Holds if round 2 includes every site within 1.45 times the limit.
+"""Runs a region behind a congested link. Holds if round 2 includes every site within 1.15 times the limit plus 6 s.
 
 After version 1, the kernel limits each regional replica's API port in each direction, with a drop-tail queue of 200 ms.
-The limit is the time that the link needs for the payloads, with their TCP headers.
+The limit is the time that the link needs for the models or for the payloads, with their TCP headers.
 """
 
 import contextlib
@@ -14,7 +14,8 @@ import tomllib
 
 from harness.scenario import CLEANUP, log_message, require_condition, require_within, run_scenario
 
-MAX_RATIO = 1.45
+MAX_RATIO = 1.15
+MAX_LATENCY_S = 6
 FRAME_OVERHEAD = 1514 / 1448
 QUEUE_BYTES_PER_MBIT_S = 25_000
 LOG_PATTERNS = {
@@ -77,9 +78,9 @@ def count_log_lines(run_directory):
     return {name: text.count(pattern) for name, pattern in LOG_PATTERNS.items()}
 
 
-def measure_payload_size(run_directory):
-    with contextlib.suppress(FileNotFoundError):  # A site deletes its payload after the round.
-        return max((path.stat().st_size for path in run_directory.glob("data/region0-site-?/outbox/*")), default=0)
+def measure_file_size(run_directory, name):
+    with contextlib.suppress(FileNotFoundError):  # A site deletes its files after the round.
+        return max((path.stat().st_size for path in run_directory.glob(f"data/region0-site-?/{name}/*")), default=0)
     return 0
 
 
@@ -113,9 +114,9 @@ def run_rounds(arguments, work_directory):
     initial_counts = count_log_lines(run_directory)
     if not arguments.control:
         limit_links(run_directory, arguments)
-    payload_size = 0
+    sizes = {"models": 0, "outbox": 0}
     while bench.poll() is None:
-        payload_size = max(payload_size, measure_payload_size(run_directory))
+        sizes = {name: max(size, measure_file_size(run_directory, name)) for name, size in sizes.items()}
         time.sleep(0.1)
 
     report = json.loads(report_path.read_text())
@@ -124,12 +125,16 @@ def run_rounds(arguments, work_directory):
     log_message(count_traffic())
     log_message({name: count - initial_counts[name] for name, count in count_log_lines(run_directory).items()})
     log_message({name: report[name] for name in ("upload_bytes_per_value", "download_bytes_per_value", "violations")})
-    limit_s = payload_size * arguments.site_count * FRAME_OVERHEAD * 8 / (arguments.mbit_s * 1e6)
-    return (
-        report["passed"] and result["included"] == arguments.site_count and result["round_s"] <= MAX_RATIO * limit_s,
-        f"round 2 was {result['outcome']} after {result['round_s']:.1f} s (limit {limit_s:.1f} s) "
-        f"with {result['included']} of {arguments.site_count} sites and {result['wasted_releases']} wasted releases",
+    download_s, upload_s = (
+        sizes[name] * arguments.site_count * FRAME_OVERHEAD * 8 / (arguments.mbit_s * 1e6) for name in sizes
     )
+    is_timely = result["round_s"] <= MAX_RATIO * max(download_s, upload_s) + MAX_LATENCY_S
+    summary = (
+        f"round 2 was {result['outcome']} after {result['round_s']:.1f} s with {result['included']} of "
+        f"{arguments.site_count} sites and {result['wasted_releases']} wasted releases; "
+        f"the downloads need {download_s:.1f} s and the uploads {upload_s:.1f} s"
+    )
+    return report["passed"] and result["included"] == arguments.site_count and is_timely, summary
 
 
 if __name__ == "__main__":
