@@ -15,6 +15,7 @@ public final class TransferLimit {
   /** The mean {@code rate} and number of active transfers during {@code seconds}. */
   public record Window(double rate, double activeCount, double seconds) {}
 
+  private static final double DEFAULT_MIN_SHARE = 64 << 10;
   private static final long MIN_BYTES_IN_FLIGHT = 4 << 20;
   private static final double SAMPLE_SECONDS = 1;
   private static final int SAMPLE_COUNT = 2;
@@ -46,6 +47,10 @@ public final class TransferLimit {
 
   /** Half of the limit for slow peers. */
   private double baseCount;
+
+  public TransferLimit(int minCount, int maxCount, long nowNanos) {
+    this(DEFAULT_MIN_SHARE, minCount, maxCount, nowNanos);
+  }
 
   public TransferLimit(double minShare, int minCount, int maxCount, long nowNanos) {
     this.minShare = minShare;

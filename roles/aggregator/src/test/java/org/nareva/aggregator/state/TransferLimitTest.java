@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TransferLimitTest {
   private static final long STEP_NANOS = 10_000_000;
 
-  private final TransferLimit limit = new TransferLimit(64 << 10, 8, 160, 0);
+  private final TransferLimit limit = new TransferLimit(8, 160, 0);
   private long nowNanos;
 
   @ParameterizedTest
