@@ -31,7 +31,7 @@ class SlowLeaderTest {
   @Test
   void leaderWithSlowLinkStepsDownOnceItsPeersAreFaster() throws Exception {
     Settings settings = Settings.create(2048, new Budget(8, 1e-6, 5), 8, Schedule.DEFAULT);
-    FederationFile plan = FederationFile.createLocal(settings, List.of(8), 3, 3);
+    FederationFile plan = FederationFile.createLocal(settings, List.of(8), 3, 1);
     List<String> leaderIds = new CopyOnWriteArrayList<>();
     List<String> steppedDownIds = new CopyOnWriteArrayList<>();
     try (var network = new FaultyNetwork();
@@ -40,16 +40,17 @@ class SlowLeaderTest {
                 Provisioner.create(network.routeRaftPorts(plan), directory.resolve("nodes")))) {
       federation.aggregatorListener =
           (id, event) -> {
-            if (event instanceof AggregatorEvent.LeadershipChanged change && change.leader()) {
+            if (id.startsWith("region-0")
+                && event instanceof AggregatorEvent.LeadershipChanged change
+                && change.leader()) {
               leaderIds.add(id);
             } else if (event instanceof AggregatorEvent.SteppingDown) {
               steppedDownIds.add(id);
             }
           };
       network.findLinks((_, _) -> true).forEach(link -> link.bytesPerSecond = BYTES_PER_SECOND);
-      for (Member replica : federation.roster.getReplicas("region-0")) {
-        federation.startNode(replica.id());
-      }
+      federation.startNodes(
+          federation.roster.getSites().stream().map(Member::id).toArray(String[]::new));
       InProcessFederation.waitUntil(() -> !leaderIds.isEmpty());
       String slowId = leaderIds.getLast();
 
