@@ -139,13 +139,16 @@ public final class HealthProbes {
         IntStream.range(0, CREATED_FILE_COUNT)
             .mapToObj(index -> config.dataDirectory().resolve(FILE_NAME + "-" + index))
             .toList();
-    try (var _ = work.startOperation(0)) {
-      try {
-        for (Path file : files) {
+    // Timed together, these 24 calls would be the first operation to time out on a busy disk.
+    try {
+      for (Path file : files) {
+        try (var _ = work.startOperation(0)) {
           Files.write(file, new byte[0]);
         }
-      } finally {
-        for (Path file : files) {
+      }
+    } finally {
+      for (Path file : files) {
+        try (var _ = work.startOperation(0)) {
           Files.deleteIfExists(file);
         }
       }

@@ -21,6 +21,44 @@ class WorkMonitorTest {
   }
 
   @Test
+  void slowlyCompletedOperationExtendsTheTimeoutForHalfAMinute() {
+    try (var _ = work.startOperation(0)) {
+      completeOperation(2);
+      nowSeconds = 19;
+      assertThat(work.hasOverdueOperation()).isFalse();
+      nowSeconds = 20;
+      assertThat(work.hasOverdueOperation()).isTrue();
+    }
+    nowSeconds = 22;
+    assertOverdueAfterTenSeconds();
+  }
+
+  @Test
+  void quickLargeOrHungOperationExtendsNoTimeout() {
+    completeOperation(1);
+    assertOverdueAfterTenSeconds();
+    try (var _ = work.startOperation(16_000_000)) {
+      nowSeconds += 5;
+    }
+    assertOverdueAfterTenSeconds();
+    completeOperation(12);
+    assertOverdueAfterTenSeconds();
+  }
+
+  private void completeOperation(long durationSeconds) {
+    try (var _ = work.startOperation(0)) {
+      nowSeconds += durationSeconds;
+    }
+  }
+
+  private void assertOverdueAfterTenSeconds() {
+    try (var _ = work.startOperation(0)) {
+      nowSeconds += 10;
+      assertThat(work.hasOverdueOperation()).isTrue();
+    }
+  }
+
+  @Test
   void failureLastsAMinuteUnlessItsOwnTaskClearsIt() {
     work.recordFailure("first");
     work.clearFailure("second");
