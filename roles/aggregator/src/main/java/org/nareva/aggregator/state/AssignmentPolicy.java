@@ -7,13 +7,13 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.config.Roster;
+import org.nareva.config.Schedule;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.RegionProgress;
@@ -25,6 +25,10 @@ public final class AssignmentPolicy {
 
   private static final Duration MAX_MOVE_TIMEOUT = Duration.ofSeconds(30);
 
+  private static final Duration MAX_PUNCTUAL_DELAY = Duration.ofMillis(250);
+  private static final int OVERLOAD_FACTOR = 30;
+  private static final Duration MARGIN_CHECK_INTERVAL = Duration.ofMillis(250);
+
   /** 64 Mbit/s. */
   private static final long UPLOAD_BYTES_PER_MILLI = 8000;
 
@@ -35,8 +39,9 @@ public final class AssignmentPolicy {
    * The latest unbroken series of reports in which a group could serve a round.
    *
    * @param report the last of them, which is about the group's own region
+   * @param delayNanos the longest recent delay of one. It shrinks by half of the time that passes.
    */
-  public record Availability(long sinceNanos, long lastNanos, ChildReport report) {
+  public record Availability(long sinceNanos, long lastNanos, ChildReport report, long delayNanos) {
     boolean isCurrent(long nowNanos) {
       return nowNanos - lastNanos < MAX_REPORT_INTERVAL.toNanos();
     }
@@ -67,9 +72,18 @@ public final class AssignmentPolicy {
     if (report.getHasWithdrawn()) {
       return previous;
     }
-    boolean isUnbroken = previous != null && previous.isCurrent(nowNanos);
-    return new Availability(
-        isUnbroken ? Objects.requireNonNull(previous).sinceNanos() : nowNanos, nowNanos, report);
+    if (previous == null || !previous.isCurrent(nowNanos)) {
+      return new Availability(
+          nowNanos, nowNanos, report, previous == null ? 0 : previous.delayNanos());
+    }
+    long gapNanos = nowNanos - previous.lastNanos();
+    int intervalMillis = previous.report().getIntervalMillis();
+    Duration interval =
+        intervalMillis > 0
+            ? Duration.ofMillis(intervalMillis)
+            : Schedule.STANDBY_HEARTBEAT_INTERVAL;
+    long delayNanos = Math.max(gapNanos - interval.toNanos(), previous.delayNanos() - gapNanos / 2);
+    return new Availability(previous.sinceNanos(), nowNanos, report, delayNanos);
   }
 
   /**
@@ -152,8 +166,33 @@ public final class AssignmentPolicy {
             + (assignee == null ? 0 : Math.max(0, assignee.lastNanos() - target.sinceNanos()));
     Duration siteTimeout = roster.getSettings().schedule().siteTimeout();
     Duration timeout = computeMoveTimeout(round, roster.getSettings().dimension());
-    return clock.hasElapsed(
-        startNanos, siteTimeout == null ? timeout : Comparators.max(siteTimeout, timeout));
+    if (!clock.hasElapsed(
+        startNanos, siteTimeout == null ? timeout : Comparators.max(siteTimeout, timeout))) {
+      return false;
+    }
+    if (clock.hasElapsed(startNanos, timeout.plusNanos(computeOverloadMarginNanos()))) {
+      return true;
+    }
+    // The margin shrinks without an event.
+    return clock.hasElapsed(clock.getNowNanos(), MARGIN_CHECK_INTERVAL);
+  }
+
+  /**
+   * If most groups report late, the silent one is probably overloaded like them, and a move would
+   * add to the load. See journal/performance/slow-is-not-dead.md.
+   */
+  private long computeOverloadMarginNanos() {
+    long[] delays =
+        groups.values().stream()
+            .filter(group -> group.isCurrent(clock.getNowNanos()))
+            .mapToLong(Availability::delayNanos)
+            .sorted()
+            .toArray();
+    long medianNanos = delays.length == 0 ? 0 : delays[(delays.length - 1) / 2];
+    return Math.clamp(
+        OVERLOAD_FACTOR * (medianNanos - MAX_PUNCTUAL_DELAY.toNanos()),
+        0,
+        MAX_MOVE_TIMEOUT.minus(MOVE_TIMEOUT).toNanos());
   }
 
   /** A move discards the partial uploads, so it first waits about as long as one upload takes. */

@@ -77,6 +77,32 @@ class AssignmentPolicyTest {
   }
 
   @Test
+  void silentRegionStaysWhileMostGroupsReportLate() {
+    issueSpec();
+    runSeconds(3, 0, 1, 2, 3);
+
+    for (int count = 0; count < 14; count++) {
+      runSeconds(1);
+      assertThat(runSeconds(1, 0, 2, 3)).isEmpty();
+    }
+    runSeconds(1);
+    assertThat(runSeconds(1, 0, 2, 3)).isEqualTo(Map.of("region-1", "region-2"));
+  }
+
+  @Test
+  void neitherOneLateGroupNorOneCommonDelayPostponesAMove() {
+    issueSpec();
+    runSeconds(3, 0, 1, 2, 3);
+    runSeconds(1);
+
+    runSeconds(1, 0, 2, 3);
+    runSeconds(1, 0, 2);
+    runSeconds(1, 0, 2, 3);
+    runSeconds(1, 0, 2);
+    assertThat(runSeconds(1, 0, 2, 3)).isEqualTo(Map.of("region-1", "region-2"));
+  }
+
+  @Test
   void noRegionMovesBeforeTheFirstSpec() {
     assertThat(runSeconds(20, 0, 1, 2)).isEmpty();
 
@@ -145,7 +171,7 @@ class AssignmentPolicyTest {
     round.getChildrenBuilder(0).getOfferBuilder().setRound(1);
     long endNanos = Duration.ofSeconds(20).toNanos();
     groups.put(
-        "region-1", new AssignmentPolicy.Availability(0, endNanos, createReport("region-1")));
+        "region-1", new AssignmentPolicy.Availability(0, endNanos, createReport("region-1"), 0));
     Function<Set<String>, List<String>> listMovedIds =
         silentIds -> {
           var regions = new Liveness(Map.of(), silentIds, Set.of());
