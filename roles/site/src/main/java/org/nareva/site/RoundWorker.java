@@ -273,6 +273,7 @@ final class RoundWorker implements Runnable {
     try (release) {
       Signed header = release.buildPayload(modelFile);
       PlatformTask.run(() -> site.outbox().syncPayload(round));
+      site.storageMonitor().recordRelease();
       do {
         if (!awaitPermission(release, snapshotDirectory)) {
           return;

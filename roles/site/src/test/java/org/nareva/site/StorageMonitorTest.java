@@ -219,6 +219,28 @@ class StorageMonitorTest {
   }
 
   @Test
+  void releaseOfAnySitePausesOnlyTheProbesOfHealthySites() {
+    var timing = new StorageMonitor.Timing(LONG_DURATION, LONG_DURATION, LONG_DURATION);
+    var monitor = new StorageMonitor("site", timing, List.of(), () -> {});
+    assertThat(monitor.isProbeNeeded()).isTrue();
+
+    new StorageMonitor("other", timing, List.of(), () -> {}).recordRelease();
+    assertThat(monitor.isProbeNeeded()).isFalse();
+
+    monitor.recordFailure(new IOException("No space left on device"));
+    assertThat(monitor.isProbeNeeded()).isTrue();
+  }
+
+  @Test
+  void processOfUpTo32SitesOmitsNoProbe() {
+    var monitor = new StorageMonitor("site", StorageMonitor.Timing.create(32), List.of(), () -> {});
+
+    monitor.recordRelease();
+
+    assertThat(monitor.isProbeNeeded()).isTrue();
+  }
+
+  @Test
   void ledgerProbeWritesTheLogAndKeepsTheContents() throws Exception {
     try (Ledger ledger = Ledger.open(directory, "site")) {
       LedgerContents expected = Ledger.readContents(directory);

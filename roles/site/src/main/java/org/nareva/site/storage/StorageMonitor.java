@@ -21,17 +21,43 @@ import org.slf4j.LoggerFactory;
 public final class StorageMonitor implements Runnable {
   private static final Logger LOGGER = LoggerFactory.getLogger(StorageMonitor.class);
 
-  /** The interval between two probes, and the timeout of each step of a probe. */
-  public record Timing(Duration interval, Duration stepTimeout) {
+  /** When the sites of one process probe. Thread-safe. */
+  public static final class Timing {
     private static final int SITES_PER_INTERVAL = 32;
+    private static final Duration RELEASE_WINDOW = Duration.ofSeconds(5);
+
+    private final Duration interval;
+    private final Duration stepTimeout;
+    private final Duration releaseWindow;
+    private volatile long busyUntilNanos = System.nanoTime();
+
+    public Timing(Duration interval, Duration stepTimeout) {
+      this(interval, stepTimeout, Duration.ZERO);
+    }
+
+    /**
+     * @param interval between two probes of a site
+     * @param stepTimeout of each step of a probe
+     * @param releaseWindow how long after any site's release the healthy sites omit their probes
+     */
+    public Timing(Duration interval, Duration stepTimeout, Duration releaseWindow) {
+      this.interval = interval;
+      this.stepTimeout = stepTimeout;
+      this.releaseWindow = releaseWindow;
+    }
 
     /**
      * The sum is below 30 s for up to 32 sites. Both values grow with {@code siteCount}, so that a
-     * process runs at most 4 probes a second, and its own load on the disk causes no timeout.
+     * process runs at most 4 probes a second, and its own load on the disk causes no timeout. Those
+     * probes write half as much as the releases of a busy process, so they then pause. A site that
+     * hangs in that round delays its end, and is probed meanwhile.
      */
     public static Timing create(int siteCount) {
       long factor = Math.ceilDiv(siteCount, SITES_PER_INTERVAL);
-      return new Timing(Duration.ofSeconds(8 * factor), Duration.ofSeconds(20 * factor));
+      return new Timing(
+          Duration.ofSeconds(8 * factor),
+          Duration.ofSeconds(20 * factor),
+          factor > 1 ? RELEASE_WINDOW : Duration.ZERO);
     }
   }
 
@@ -91,16 +117,28 @@ public final class StorageMonitor implements Runnable {
     }
   }
 
+  /** Records that this site has written a release. */
+  public void recordRelease() {
+    timing.busyUntilNanos = System.nanoTime() + timing.releaseWindow.toNanos();
+  }
+
+  /** Returns whether a periodic probe that is due now runs. */
+  public boolean isProbeNeeded() {
+    return hasFailed() || System.nanoTime() - timing.busyUntilNanos >= 0;
+  }
+
   /** Probes until the thread is interrupted. */
   @Override
   public void run() {
-    long intervalNanos = timing.interval().toNanos();
+    long intervalNanos = timing.interval.toNanos();
     try {
       // The sites of a process start together, and must not probe together.
       TimeUnit.NANOSECONDS.sleep(
           ThreadLocalRandom.current().nextLong(intervalNanos / 2, intervalNanos));
       while (true) {
-        probeStorage();
+        if (isProbeNeeded()) {
+          probeStorage();
+        }
         TimeUnit.NANOSECONDS.sleep(intervalNanos);
       }
     } catch (InterruptedException _) {
@@ -111,7 +149,7 @@ public final class StorageMonitor implements Runnable {
   /** Waits for a probe in progress, which must not outlive the data directory's lock. */
   public void awaitTermination() {
     try {
-      Uninterruptibles.getUninterruptibly(getProbe(), timing.stepTimeout());
+      Uninterruptibles.getUninterruptibly(getProbe(), timing.stepTimeout);
     } catch (ExecutionException | TimeoutException failure) {
       LOGGER.debug("the last storage probe of {} failed", siteId, failure);
     }
@@ -145,7 +183,7 @@ public final class StorageMonitor implements Runnable {
       throws ExecutionException, TimeoutException, InterruptedException {
     while (true) {
       long startNanos = stepStartNanos;
-      long remainingNanos = timing.stepTimeout().toNanos() - (System.nanoTime() - startNanos);
+      long remainingNanos = timing.stepTimeout.toNanos() - (System.nanoTime() - startNanos);
       try {
         runningProbe.get(remainingNanos, TimeUnit.NANOSECONDS);
         return;
@@ -153,7 +191,7 @@ public final class StorageMonitor implements Runnable {
         if (stepStartNanos == startNanos) {
           throw new TimeoutException(
               "an access to the data directory or the records has not returned within %d ms"
-                  .formatted(timing.stepTimeout().toMillis()));
+                  .formatted(timing.stepTimeout.toMillis()));
         }
       }
     }
