@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.nareva.client.RoundSubscription;
+import org.nareva.client.Upstream;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Grant;
 import org.nareva.protocol.v1.GrantRequest;
@@ -31,8 +32,11 @@ final class PendingGrant implements AutoCloseable {
   private final long round;
   private final long createdAtNanos = System.nanoTime();
   private final long warningNanos;
+  private final long releaseNanos;
+  private final UploadProbes probes;
   private final Thread timer;
-  private boolean isClosed;
+  private boolean isSent;
+  private volatile boolean isClosed;
   private boolean hasWarned;
 
   /** The last expired grant whose renewal was scheduled. */
@@ -41,8 +45,18 @@ final class PendingGrant implements AutoCloseable {
   private int expiryCount;
   private OptionalLong renewalNanos = OptionalLong.empty();
 
-  /** Sends the request after {@code delay}. */
-  PendingGrant(RoundSubscription subscription, GrantRequest request, Duration delay) {
+  /**
+   * Sends the request after {@code delay}. Its probes outlast {@link #close} until {@code duration}
+   * has passed, since their end would show the time of a failure.
+   */
+  PendingGrant(
+      RoundSubscription subscription,
+      Upstream upstream,
+      GrantRequest request,
+      Duration delay,
+      Duration duration) {
+    probes = new UploadProbes(subscription, upstream, this::isCurrent);
+    releaseNanos = createdAtNanos + duration.toNanos();
     this.subscription = subscription;
     round = request.getRound();
     warningNanos = createdAtNanos + Math.max(0, delay.toNanos()) + WARNING_DELAY.toNanos();
@@ -118,7 +132,9 @@ final class PendingGrant implements AutoCloseable {
   @Override
   public synchronized void close() {
     isClosed = true;
-    timer.interrupt();
+    if (!isSent) {
+      timer.interrupt();
+    }
   }
 
   /** An answer to an earlier report may come from a group that no longer serves the site. */
@@ -133,13 +149,16 @@ final class PendingGrant implements AutoCloseable {
   private void sendRequest(GrantRequest request, Duration delay) {
     try {
       Thread.sleep(delay);
-    } catch (InterruptedException _) {
-      return;
-    }
-    synchronized (this) {
-      if (!isClosed) {
+      synchronized (this) {
+        if (isClosed) {
+          return;
+        }
+        isSent = true;
         subscription.updateReport(report -> report.setGrantRequest(request));
       }
+      probes.run(() -> !isClosed || System.nanoTime() - releaseNanos < 0);
+    } catch (InterruptedException _) {
+      // The request is cancelled.
     }
   }
 }

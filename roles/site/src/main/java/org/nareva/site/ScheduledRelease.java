@@ -68,7 +68,11 @@ final class ScheduledRelease implements AutoCloseable {
               .setTotalSpent(draw.totalSpent());
       grant =
           new PendingGrant(
-              site.subscription(), request.build(), getTimeUntil(schedule.getGrantTime()));
+              site.subscription(),
+              site.upstream(),
+              request.build(),
+              getTimeUntil(schedule.getGrantTime()),
+              getTimeUntil(schedule.duration()));
       RoundedUpdate update;
       try {
         update = trainModel(model, workspace);

@@ -168,7 +168,7 @@ public final class SiteNode implements AutoCloseable {
               new TrialUpload(),
               snapshotWatcher,
               new UnpaidTrainingLimit(
-                  () -> config.getRoster().getSettings().schedule().period(), System.nanoTime()),
+                  () -> config.getRoster().getSettings().schedule(), System.nanoTime()),
               upstream,
               subscription,
               listener);

@@ -50,6 +50,8 @@ final class FakeRegion implements Upstream {
   final Map<Long, Signed> reservations = new HashMap<>();
   final Map<Long, ByteString> uploads = new HashMap<>();
   final List<Long> trialSizes = new CopyOnWriteArrayList<>();
+  private final List<Long> probeSizes = new ArrayList<>();
+  volatile int probeNumber;
   volatile Duration grantValidity = GRANT_VALIDITY;
   volatile Refusal grantRefusal;
   volatile boolean passesTrials = true;
@@ -166,7 +168,14 @@ final class FakeRegion implements Upstream {
     Duration waitTime = Duration.ofNanos(System.nanoTime() - report.getSentAtNanos());
     return grantRefusal == null
         ? grant.setValidityMillis(waitTime.plus(grantValidity).toMillis()).build()
-        : grant.setRefusal(grantRefusal).build();
+        : grant.setRefusal(grantRefusal).setProbeNumber(probeNumber).build();
+  }
+
+  /** Answers the site's last request again. */
+  synchronized void refuseGrant(Refusal refusal) {
+    grantRefusal = refusal;
+    probeNumber = 0;
+    openRequest = reports.getLast();
   }
 
   synchronized void awaitGrantRequests(int expectedCount) throws InterruptedException {
@@ -182,6 +191,18 @@ final class FakeRegion implements Upstream {
     trialSizes.add(size);
     blockAt(Stall.MID_TRIAL);
     return passesTrials;
+  }
+
+  @Override
+  public synchronized long uploadProbe(long size, Duration timeout) {
+    probeSizes.add(size);
+    notifyAll();
+    return 2 * size;
+  }
+
+  synchronized List<Long> awaitProbes(int expectedCount) throws InterruptedException {
+    waitUntil(() -> probeSizes.size() >= expectedCount);
+    return List.copyOf(probeSizes);
   }
 
   @Override

@@ -46,6 +46,23 @@ class GrantTest {
   }
 
   @Test
+  void probesWhileItWaitsAndPaysNothingIfTheRegionIsOverloaded() throws Exception {
+    region.probeNumber = 1;
+    region.grantRefusal = RefusedException.createRefusal(Reason.ROUND_NOT_READY, "no capacity");
+    site.publishView(1, Phase.PHASE_COLLECTING);
+    assertThat(region.awaitProbes(16))
+        .hasSize(16)
+        .startsWith(64L << 10, 128L << 10)
+        .endsWith(32L << 20);
+    region.awaitBuiltRound(1);
+
+    region.refuseGrant(RefusedException.createRefusal(Reason.REGION_OVERLOADED, "too late"));
+
+    assertThat(region.awaitDecline(1)).isEqualTo(Reason.REGION_OVERLOADED);
+    assertThat(site.readLedger()).isEmpty();
+  }
+
+  @Test
   void asksAgainUntilAGrantIsStillValid() throws Exception {
     region.grantValidity = Duration.ZERO;
     site.publishView(1, Phase.PHASE_COLLECTING);

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.PrivacyUnit;
+import org.nareva.config.Schedule;
 import org.nareva.documents.RoundSpec;
 import org.nareva.model.ModelFile;
 import org.nareva.model.Trainer;
@@ -180,7 +181,8 @@ class ReleaseTimingTest {
   @Test
   void limitRefillsAtThePeriodOfTheCurrentRoster() {
     var period = new AtomicReference<>(Duration.ofDays(1));
-    var limit = new UnpaidTrainingLimit(period::get, 0);
+    var limit =
+        new UnpaidTrainingLimit(() -> createSchedule(period.get(), Duration.ofMinutes(15)), 0);
     for (int count = 0; count < UnpaidTrainingLimit.CAPACITY; count++) {
       limit.recordTraining();
     }
@@ -193,9 +195,23 @@ class ReleaseTimingTest {
   }
 
   @Test
+  void limitAllowsEveryRoundThatEndsUnpaidAtTheLastGrant() {
+    Duration deadline = Duration.ofSeconds(16);
+    var limit = new UnpaidTrainingLimit(() -> createSchedule(Duration.ZERO, deadline), 0);
+    for (int round = 0; round < 100; round++) {
+      assertThat(limit.allowsTraining(Duration.ofSeconds(15L * round).toNanos())).isTrue();
+      limit.recordTraining();
+    }
+  }
+
+  private static Schedule createSchedule(Duration period, Duration deadline) {
+    return new Schedule(period, deadline, deadline, null, null, 0, false);
+  }
+
+  @Test
   void limitAllowsAnyPaidTrainingAndOneUnpaidInEachPeriod() {
     Duration period = Duration.ofMinutes(20);
-    var limit = new UnpaidTrainingLimit(() -> period, 0);
+    var limit = new UnpaidTrainingLimit(() -> createSchedule(period, Duration.ofMinutes(15)), 0);
     for (int count = 0; count < 100 + UnpaidTrainingLimit.CAPACITY; count++) {
       assertThat(limit.allowsTraining(0)).isTrue();
       limit.recordTraining();

@@ -43,8 +43,12 @@ final class Delivery {
   /** Returns empty if the national tier has queued the offer. */
   Optional<Receipt> sendTo(Target leader)
       throws IOException, StatusException, InterruptedException {
-    Reservation reservation =
-        ReplicaCall.callUnary(leader, AggregatorGrpc.getReserveMethod(), offer, RESERVE_TIMEOUT);
+    Reservation reservation;
+    do {
+      reservation =
+          ReplicaCall.callUnary(leader, AggregatorGrpc.getReserveMethod(), offer, RESERVE_TIMEOUT);
+      // A region answers so only after the site's call has waited for an upload slot.
+    } while (reservation.getIsQueued() && !offer.hasSignature());
     if (reservation.getIsQueued()) {
       return Optional.empty();
     }

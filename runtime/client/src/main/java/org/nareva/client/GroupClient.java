@@ -158,7 +158,9 @@ public final class GroupClient implements Upstream {
       return operation.callLeader(
           target -> {
             try {
-              Transfers.uploadTrial(target, size, operation.limitTimeout(timeout));
+              var _ =
+                  Transfers.uploadTrial(
+                      target, size, /* isProbe= */ false, operation.limitTimeout(timeout));
               return true;
             } catch (StatusException failure) {
               if (Refusals.find(failure)
@@ -177,6 +179,25 @@ public final class GroupClient implements Upstream {
           size,
           failure.getMessage());
       return false;
+    }
+  }
+
+  @Override
+  public long uploadProbe(long size, Duration timeout) throws InterruptedException {
+    try {
+      return createOperation("UploadProbe", timeout)
+          .callLeader(
+              target -> {
+                try {
+                  return Transfers.uploadTrial(target, size, /* isProbe= */ true, timeout)
+                      .getNextProbeSize();
+                } catch (StatusException failure) {
+                  LOGGER.debug("a probe of {} failed: {}", selfId, failure.getMessage());
+                  return size;
+                }
+              });
+    } catch (UnavailableException _) {
+      return size;
     }
   }
 

@@ -103,6 +103,11 @@ public final class RegionClient implements Upstream {
   }
 
   @Override
+  public long uploadProbe(long size, Duration timeout) throws InterruptedException {
+    return getClient().uploadProbe(size, timeout);
+  }
+
+  @Override
   public Receipt deliver(Offer offer, Path payload) throws IOException, InterruptedException {
     return callAssignee(group -> group.deliver(offer, payload));
   }

@@ -29,6 +29,7 @@ import org.nareva.protocol.v1.PublishReply;
 import org.nareva.protocol.v1.PublishRequest;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.TrialChunk;
+import org.nareva.protocol.v1.TrialReply;
 import org.nareva.protocol.v1.UploadChunk;
 import org.nareva.storage.BlobId;
 import org.nareva.transport.ServerLimits;
@@ -98,14 +99,17 @@ final class Transfers {
   }
 
   /** Uploads {@code size} new random bytes, which no link can compress and no replica has. */
-  static void uploadTrial(Target target, long size, Duration timeout)
+  static TrialReply uploadTrial(Target target, long size, boolean isProbe, Duration timeout)
       throws StatusException, InterruptedException {
     long seed = ThreadLocalRandom.current().nextLong();
     MessageDigest digest = BlobId.createDigest();
     for (long offset = 0; offset < size; offset += RELAYED_CHUNK_SIZE) {
       digest.update(createTrialData(seed, offset, size));
     }
-    var chunk = TrialChunk.newBuilder().setContent(Blobs.toRef(BlobId.of(digest.digest(), size)));
+    var chunk =
+        TrialChunk.newBuilder()
+            .setIsProbe(isProbe)
+            .setContent(Blobs.toRef(BlobId.of(digest.digest(), size)));
     try (var call = new ReplicaCall<>(target, AggregatorGrpc.getUploadTrialMethod(), timeout)) {
       boolean open = true;
       for (long offset = 0; open && offset < size; offset += RELAYED_CHUNK_SIZE) {
@@ -116,7 +120,7 @@ final class Transfers {
                     .build());
       }
       call.finishRequests();
-      var _ = call.receiveOnlyResponse();
+      return call.receiveOnlyResponse();
     }
   }
 

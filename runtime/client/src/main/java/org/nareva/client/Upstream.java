@@ -57,6 +57,12 @@ public interface Upstream extends AutoCloseable {
   boolean uploadTrial(long size, Duration timeout) throws InterruptedException;
 
   /**
+   * Sends {@code size} random bytes for the region to measure. Returns the size of the next probe,
+   * which is {@code size} after a failure.
+   */
+  long uploadProbe(long size, Duration timeout) throws InterruptedException;
+
+  /**
    * Reserves {@code offer}, then uploads {@code payload} from the offset that the group has.
    *
    * @throws IOException if {@code payload} cannot be read, or its size differs from the offer's

@@ -40,7 +40,9 @@ public final class BlockedShareRelays implements AutoCloseable {
       var fingerprint =
           new UploadFingerprint(
               writer, replica.getSpec(round.getSpec()), PayloadKind.SUMMARY, replica.work);
-      var task = new FutureTask<>(() -> validator.acceptPayload(round, child, writer, fingerprint));
+      var task =
+          new FutureTask<>(
+              () -> validator.acceptPayload(round, child, writer, fingerprint, () -> {}));
       threads.add(Thread.ofPlatform().daemon().start(task));
     }
   }

@@ -4,7 +4,9 @@ import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -12,16 +14,22 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.state.Action;
+import org.nareva.aggregator.state.AdmissionPolicy;
 import org.nareva.aggregator.state.GrantPolicy;
 import org.nareva.aggregator.state.GrantPolicy.Decision;
 import org.nareva.aggregator.state.Liveness;
+import org.nareva.aggregator.state.PayloadSizes;
+import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.RegionalPolicy;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.UploadMeter;
+import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.client.RoundSubscription;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Grant;
 import org.nareva.protocol.v1.GrantRequest;
+import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundDirective;
 
@@ -40,6 +48,8 @@ final class GrantHandler {
   /** A snapshot scans all sites, so their heartbeats share one for this long for each site. */
   private static final long SHARING_NANOS_PER_SITE = 20_000;
 
+  final UploadMeter meter = new UploadMeter(System.nanoTime());
+
   private final LocalReplica replica;
   private final ChildMonitor children;
   private final Supplier<RoundSubscription> subscription;
@@ -50,6 +60,11 @@ final class GrantHandler {
 
   /** By site, the requests whose last answer was a retryable refusal. */
   private final Map<String, GrantRequest> waitingRequests = new TreeMap<>();
+
+  /** Of {@link #admissionRound}, which is 0 until a round collects in this term. */
+  private AdmissionPolicy admission = new AdmissionPolicy(1, List.of(), /* mayAssumeRate= */ true);
+
+  private long admissionRound;
 
   private final Object sharingLock = new Object();
 
@@ -70,6 +85,7 @@ final class GrantHandler {
   synchronized void startTerm() {
     lastGrants.clear();
     waitingRequests.clear();
+    admissionRound = 0;
     synchronized (sharingLock) {
       sharedSnapshot = null;
     }
@@ -85,6 +101,33 @@ final class GrantHandler {
         Suppliers.memoize(isShared ? this::getSharedSnapshot : this::takeSnapshot);
     return (siteId, request, receivedAtNanos) ->
         answerRequest(snapshot.get(), siteId, request, receivedAtNanos);
+  }
+
+  /** Admits the waiting sites whose uploads fit, and returns the capacity to report. */
+  synchronized OptionalInt admitSites(GroupState state, PolicyClock clock) {
+    Round round = state.getRound();
+    RoundSubscription national = subscription.get();
+    if (round.getPhase() != Phase.PHASE_COLLECTING
+        || national.getView().getRound() != round.getNumber()) {
+      return OptionalInt.empty();
+    }
+    if (admissionRound != round.getNumber()) {
+      admissionRound = round.getNumber();
+      long size = PayloadSizes.estimateRelease(round, Rounds.parseSpec(round).getDimension());
+      admission = new AdmissionPolicy(size, state.getRecentRoundsList(), !admission.isOverloaded());
+      meter.startRound(size, clock.getNowNanos());
+    }
+    admission.update(
+        new AdmissionPolicy.Inputs(
+            round,
+            liveness.get(),
+            meter.getSnapshot(System.nanoTime()),
+            replica.getSchedule().deadline(),
+            Duration.ofNanos(clock.getNowNanos() - national.getOpenedAtNanos()),
+            () -> takeSnapshot().policy().findDenial().isEmpty(),
+            national.isConnected(GrantPolicy.MAX_EVIDENCE_AGE)),
+        clock);
+    return admission.getCapacity();
   }
 
   /** Returns the commits that waiting requests need. One of them serves all renewals. */
@@ -130,7 +173,12 @@ final class GrantHandler {
           answer.setValidityMillis(TimeUnit.NANOSECONDS.toMillis(expiryNanos - receivedAtNanos));
         }
         case Decision.Uncommitted _ -> deny(answer, "the region has not committed it yet");
-        case Decision.Denied(String cause) -> deny(answer, cause);
+        case Decision.Denied(String cause) -> {
+          deny(answer, cause);
+          if (admissionRound == request.getRound()) {
+            answer.setProbeNumber(admission.getProbeNumber(siteId));
+          }
+        }
       }
     } catch (RefusedException e) {
       answer.setRefusal(e.getRefusal());
@@ -156,7 +204,9 @@ final class GrantHandler {
       // Under a roster that contradicts the spec, the reservation would be refused.
       var _ = replica.getSpec(round.getSpec());
     }
-    return decision;
+    return admissionRound == round.getNumber()
+        ? admission.restrictDecision(siteId, decision)
+        : decision instanceof Decision.Denied ? decision : AdmissionPolicy.QUEUED;
   }
 
   private Snapshot getSharedSnapshot() {

@@ -30,6 +30,7 @@ import org.nareva.aggregator.state.RegionalPolicy;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.SpendRecords;
 import org.nareva.aggregator.state.StoragePolicy;
+import org.nareva.aggregator.state.UploadMeter;
 import org.nareva.aggregator.transfers.RunningSum;
 import org.nareva.aggregator.unmasking.ShareForwarder;
 import org.nareva.aggregator.unmasking.SummarySender;
@@ -172,6 +173,11 @@ public class RegionalRounds implements RoundRole {
   }
 
   @Override
+  public Optional<UploadMeter> findUploadMeter() {
+    return Optional.of(grants.meter);
+  }
+
+  @Override
   public HostNotice createNotice(Member caller) {
     return notice;
   }
@@ -296,7 +302,11 @@ public class RegionalRounds implements RoundRole {
             : BatchPacing.computeCommitInterval(
                 round, liveness, clock.getNowNanos() - timed.openedAtNanos());
     RegionalPolicy.Inputs inputs = getInputs();
-    ChildReport fullReport = RegionalPolicy.createReport(round, inputs);
+    ChildReport.Builder counts = RegionalPolicy.createReport(round, inputs).toBuilder();
+    grants
+        .admitSites(timed.state(), clock)
+        .ifPresent(count -> counts.getProgressBuilder().setCapacitySiteCount(count));
+    ChildReport fullReport = counts.build();
     ChildReport report =
         liveness.reports().isEmpty()
                 || replica.isAdopted()

@@ -15,6 +15,7 @@ import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.UploadMeter;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.config.Member;
@@ -93,6 +94,11 @@ public interface RoundRole {
 
   /** Returns a region's issuer for the requests of one instant. */
   default Optional<GrantIssuer> createGrantIssuer(boolean isShared) {
+    return Optional.empty();
+  }
+
+  /** Returns a region's meter, to which every upload of a site reports. */
+  default Optional<UploadMeter> findUploadMeter() {
     return Optional.empty();
   }
 

@@ -197,8 +197,10 @@ public final class Subscriptions {
 
     /** Saves a site the wait for its next heartbeat. */
     synchronized void sendAwaitedGrant(Optional<RoundRole.GrantIssuer> issuer) {
+      int probeNumber = sentGrant.getProbeNumber();
       Optional<Grant> answer = answerOpenRequest(issuer);
-      if (answer.isPresent() && openRequest == null) {
+      if (answer.isPresent()
+          && (openRequest == null || sentGrant.getProbeNumber() != probeNumber)) {
         sendAcknowledgement(Optional.empty(), answer);
       }
     }

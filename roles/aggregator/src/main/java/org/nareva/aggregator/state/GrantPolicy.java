@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -100,14 +101,9 @@ public final class GrantPolicy {
     if (otherGrantAge.compareTo(REASSIGNMENT_DELAY) < 0) {
       return new Decision.Denied("another process of " + siteId + " has the grant");
     }
-    if (inputs.hasBlockedDisk()) {
-      return new Decision.Denied("the region's disks are hung, full or failing");
-    }
-    if (!inputs.lease().isPositive()) {
-      return new Decision.Denied(inputs.denial());
-    }
-    if (!siteValidity.isPositive()) {
-      return new Decision.Denied("fewer than 8 sites of the region can deliver now");
+    Optional<String> denial = findDenial();
+    if (denial.isPresent()) {
+      return new Decision.Denied(denial.get());
     }
     boolean isGrantee = site.getGranteeId() == request.getProcessId();
     Duration commitValidity = MAX_EVIDENCE_AGE.minus(inputs.commitAge());
@@ -115,6 +111,19 @@ public final class GrantPolicy {
         ? new Decision.Granted(
             Collections.min(List.of(inputs.lease(), siteValidity, commitValidity)))
         : new Decision.Uncommitted(Commands.createGrant(site, request), isGrantee);
+  }
+
+  /** Returns why no site of the region may pay now. */
+  public Optional<String> findDenial() {
+    if (inputs.hasBlockedDisk()) {
+      return Optional.of("the region's disks are hung, full or failing");
+    }
+    if (!inputs.lease().isPositive()) {
+      return Optional.of(inputs.denial());
+    }
+    return siteValidity.isPositive()
+        ? Optional.empty()
+        : Optional.of("fewer than 8 sites of the region can deliver now");
   }
 
   /**

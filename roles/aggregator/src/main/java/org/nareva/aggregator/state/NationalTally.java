@@ -90,9 +90,8 @@ public final class NationalTally {
             || deliveredCount > 0
             || PaidRounds.hasRecordedHeader(state);
     needsPayloads = state.getUnservedPaidRounds() > 0;
-    Duration deadline = inputs.getSchedule().deadline();
     lastGrantNanos =
-        inputs.openedAtNanos() + deadline.minus(deadline.dividedBy(UPLOAD_TIME_DIVISOR)).toNanos();
+        inputs.openedAtNanos() + getLastGrantAge(inputs.getSchedule().deadline()).toNanos();
     PaidRounds.KeyReport keyReport = inputs.keyReport();
     keyExpiryNanos =
         keyReport == null
@@ -107,6 +106,10 @@ public final class NationalTally {
     } else {
       denial = Optional.empty();
     }
+  }
+
+  static Duration getLastGrantAge(Duration deadline) {
+    return deadline.minus(deadline.dividedBy(UPLOAD_TIME_DIVISOR));
   }
 
   /**
@@ -209,10 +212,11 @@ public final class NationalTally {
                 : Math.min(count, maxCount);
     IntUnaryOperator countPossible =
         count -> count < Roster.MIN_REGION_SITES ? maxCount : Math.min(count, maxCount);
+    int capacity = reported.hasCapacitySiteCount() ? reported.getCapacitySiteCount() : maxCount;
     return RegionProgress.newBuilder()
         .setAcceptedSiteCount(countUsable.applyAsInt(reported.getAcceptedSiteCount()))
-        .setBuiltSiteCount(countUsable.applyAsInt(reported.getBuiltSiteCount()))
-        .setLiveSiteCount(countUsable.applyAsInt(reported.getLiveSiteCount()))
+        .setBuiltSiteCount(countUsable.applyAsInt(Math.min(reported.getBuiltSiteCount(), capacity)))
+        .setLiveSiteCount(countUsable.applyAsInt(Math.min(reported.getLiveSiteCount(), capacity)))
         .setPresentSiteCount(countPossible.applyAsInt(reported.getPresentSiteCount()))
         .setPossibleSiteCount(countPossible.applyAsInt(reported.getPossibleSiteCount()))
         .build();

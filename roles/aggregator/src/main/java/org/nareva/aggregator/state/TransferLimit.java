@@ -13,7 +13,12 @@ import java.util.Deque;
  */
 public final class TransferLimit {
   /** The mean {@code rate} and number of active transfers during {@code seconds}. */
-  public record Window(double rate, double activeCount, double seconds) {}
+  public record Window(double rate, double activeCount, double seconds) {
+    /** Returns the mean rate of one transfer. */
+    double computeShare() {
+      return seconds == 0 ? 0 : rate * Math.max(1, MIN_WINDOW_SECONDS / seconds) / activeCount;
+    }
+  }
 
   private static final double DEFAULT_MIN_SHARE = 64 << 10;
   private static final long MIN_BYTES_IN_FLIGHT = 4 << 20;
@@ -125,8 +130,11 @@ public final class TransferLimit {
         sample.activeCount >= baseCount
             && samples.stream().allMatch(each -> each.rate < DROP_FACTOR * baseRate);
     if (sample.rate > GAIN_FACTOR * baseRate || (hasDropped && sample.rate > 0)) {
+      // Transfers beyond the proportion of the gain have not caused it.
+      double usefulCount =
+          baseRate == 0 ? minCount : hasDropped ? maxCount : maxBaseCount * sample.rate / baseRate;
       baseRate = sample.rate;
-      baseCount = Math.min(sample.activeCount, maxCount / 2.0);
+      baseCount = Math.min(Math.min(sample.activeCount, usefulCount), maxCount / 2.0);
       peakRate = sample.rate;
       maxBaseCount = baseCount;
     } else if (sample.activeCount >= 1.5 * baseCount) {

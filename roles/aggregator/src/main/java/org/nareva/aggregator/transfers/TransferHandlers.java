@@ -37,7 +37,7 @@ public final class TransferHandlers {
     this.authorizer = authorizer;
     this.children = children;
     validator = new UploadValidator(replica, role, children, new SummaryQueue(replica));
-    uploads = new Uploads(replica, validator, children::recordUpload);
+    uploads = new Uploads(replica, validator, role.findUploadMeter(), children::recordUpload);
     this.downloads = downloads;
   }
 
@@ -54,7 +54,7 @@ public final class TransferHandlers {
             response ->
                 uploads.openStream(
                     authorizer.requireChildAtLeader(), response, /* isCopy= */ false)));
-    var trials = new TrialUploads(replica);
+    var trials = new TrialUploads(replica, uploads.meter);
     binder.bindMethod(
         AggregatorGrpc.getUploadTrialMethod(),
         ServerCalls.asyncClientStreamingCall(

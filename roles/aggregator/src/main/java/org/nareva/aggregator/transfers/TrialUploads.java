@@ -12,6 +12,7 @@ import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.state.PayloadSizes;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.state.UploadMeter;
 import org.nareva.client.Blobs;
 import org.nareva.config.Roster;
 import org.nareva.config.TaskDimensions;
@@ -27,9 +28,11 @@ import org.nareva.transport.Refusals;
 /** Stores trial uploads on a majority, like payloads. Each child has at most one in progress. */
 final class TrialUploads {
   private final LocalReplica replica;
+  private final UploadMeter meter;
   private final Map<String, PayloadWriter> writers = new ConcurrentHashMap<>();
 
-  TrialUploads(LocalReplica replica) {
+  TrialUploads(LocalReplica replica, UploadMeter meter) {
+    this.meter = meter;
     this.replica = replica;
   }
 
@@ -65,7 +68,9 @@ final class TrialUploads {
   private final class TrialStream implements StreamObserver<TrialChunk> {
     private final String childId;
     private final StreamObserver<TrialReply> response;
+    private final UploadMeter.Upload metered = meter.startUpload(null, System.nanoTime());
     private @Nullable PayloadWriter writer;
+    private boolean isProbe;
     private boolean hasFailed;
 
     TrialStream(String childId, StreamObserver<TrialReply> response) {
@@ -81,8 +86,10 @@ final class TrialUploads {
       try {
         if (writer == null) {
           writer = openWriter(childId, chunk.getContent());
+          isProbe = chunk.getIsProbe();
         }
         writer.write(chunk.getData().asReadOnlyByteBuffer());
+        metered.recordTotal(writer.getOffset(), System.nanoTime());
       } catch (IOException | RuntimeException e) {
         sendRefusal(e);
       }
@@ -97,14 +104,20 @@ final class TrialUploads {
         if (writer == null) {
           throw new RefusedException(Reason.MALFORMED, "the trial has no chunk");
         }
+        metered.recordLastByte(System.nanoTime());
         writer.finish();
         writer.awaitMajority();
+        metered.recordDurability(System.nanoTime());
+        replica.applied.stateChanged.raise();
       } catch (IOException | RuntimeException e) {
         sendRefusal(e);
         return;
       }
       closeWriter();
-      response.onNext(TrialReply.getDefaultInstance());
+      response.onNext(
+          TrialReply.newBuilder()
+              .setNextProbeSize(isProbe ? metered.computeNextProbeSize() : 0)
+              .build());
       response.onCompleted();
     }
 
@@ -120,6 +133,7 @@ final class TrialUploads {
     }
 
     private void closeWriter() {
+      metered.endUpload(System.nanoTime());
       if (writer != null && writers.remove(childId, writer)) {
         writer.close();
       }

@@ -135,9 +135,15 @@ final class UploadValidator {
     }
   }
 
-  /** Finishes and verifies an upload, and commits its acceptance. */
+  /**
+   * Finishes and verifies an upload, runs {@code durabilityListener}, and commits its acceptance.
+   */
   Receipt acceptPayload(
-      Round round, Child child, PayloadWriter writer, UploadFingerprint fingerprint)
+      Round round,
+      Child child,
+      PayloadWriter writer,
+      UploadFingerprint fingerprint,
+      Runnable durabilityListener)
       throws IOException, InterruptedException {
     queue.releaseSlot(child.getId());
     writer.finish();
@@ -154,6 +160,7 @@ final class UploadValidator {
       childPermit.release();
     }
     writer.awaitMajority(); // Here, so that the other commands of a batch do not wait for it.
+    durabilityListener.run();
     Command accept =
         Commands.forChild(round.getNumber(), child.getId()).setAccept(offer.getPayload()).build();
     acceptances.commitInBatch(

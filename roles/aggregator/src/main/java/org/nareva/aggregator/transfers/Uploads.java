@@ -19,6 +19,7 @@ import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.state.UploadMeter;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.client.Blobs;
@@ -40,11 +41,11 @@ import org.nareva.transport.Refusals;
 import org.nareva.transport.ServerLimits;
 
 /**
- * The upload streams in progress: at most one for each child and {@link #MAX_STREAMS} in a region.
- * A stream buffers one flow-control window, so memory does not grow with the number of children.
+ * The upload streams in progress: at most one for each child, and in a region as many as its {@link
+ * UploadMeter} allows. A stream buffers one flow-control window, so memory does not grow with the
+ * number of children.
  */
 final class Uploads {
-  private static final int MAX_STREAMS = 160;
   private static final Duration SLOT_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration SLOT_LEASE_DURATION = Duration.ofSeconds(3);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
@@ -73,6 +74,9 @@ final class Uploads {
     void run() throws IOException, InterruptedException;
   }
 
+  /** The national tier measures only trials, and reads no result. */
+  final UploadMeter meter;
+
   private final LocalReplica replica;
   private final UploadValidator validator;
   private final Consumer<String> activityListener;
@@ -84,19 +88,30 @@ final class Uploads {
   private final Map<String, Long> mismatchRounds = new ConcurrentHashMap<>();
 
   /** {@code activityListener} receives a child's id while its bytes arrive. */
-  Uploads(LocalReplica replica, UploadValidator validator, Consumer<String> activityListener) {
+  Uploads(
+      LocalReplica replica,
+      UploadValidator validator,
+      Optional<UploadMeter> regionalMeter,
+      Consumer<String> activityListener) {
     this.replica = replica;
     this.validator = validator;
     this.activityListener = activityListener;
+    meter = regionalMeter.orElseGet(() -> new UploadMeter(System.nanoTime()));
     // The national tier's window shrinks with the number of regions, so that all fit at once.
-    int slotCount = replica.tier == Tier.REGIONAL ? MAX_STREAMS : Integer.MAX_VALUE;
-    slots = new UploadSlots(slotCount, SLOT_LEASE_DURATION);
+    slots =
+        regionalMeter.isPresent()
+            ? new UploadSlots(
+                UploadMeter.MAX_UPLOAD_COUNT,
+                () -> meter.countFreeStreams(System.nanoTime()),
+                SLOT_LEASE_DURATION)
+            : new UploadSlots(Integer.MAX_VALUE, () -> Integer.MAX_VALUE, SLOT_LEASE_DURATION);
   }
 
-  /** Returns {@code reservation} once the child may open its stream. */
+  /** Returns {@code reservation} once the child may open its stream, or as queued. */
   Reservation admitUpload(String childId, Reservation reservation) throws InterruptedException {
     if (!reservation.hasReceipt() && !slots.awaitLease(childId, SLOT_TIMEOUT)) {
-      throw createBusyRefusal();
+      // After a refusal, the site's backoff would leave slots idle.
+      return reservation.toBuilder().setIsQueued(true).build();
     }
     return reservation;
   }
@@ -113,7 +128,7 @@ final class Uploads {
       previous.sendRefusal(new RefusedException(Reason.BUSY, "superseded by a newer upload"));
     }
     if (!isCopy) {
-      ReadListeners.setListener(_ -> stream.recordActivity());
+      ReadListeners.setListener(stream::recordRead);
     }
     stream.response.request(replica.tier == Tier.NATIONAL ? SUMMARY_READ_AHEAD_COUNT : 1);
     return stream;
@@ -122,6 +137,7 @@ final class Uploads {
   private synchronized @Nullable UploadStream addStream(UploadStream stream) {
     if ((stream.isCopy && streams.containsKey(stream.childId))
         || !slots.tryClaim(stream.childId, stream)) {
+      stream.metered.ifPresent(upload -> upload.endUpload(System.nanoTime()));
       throw createBusyRefusal();
     }
     if (!isMonitoring) {
@@ -136,6 +152,7 @@ final class Uploads {
   }
 
   private synchronized void removeStream(UploadStream stream) {
+    stream.metered.ifPresent(upload -> upload.endUpload(System.nanoTime()));
     streams.remove(stream.childId, stream);
     slots.releaseSlot(stream.childId, stream);
   }
@@ -154,6 +171,7 @@ final class Uploads {
           return;
         }
         openStreams.forEach(stream -> stream.runStep(stream::requireUseful));
+        slots.issueLeases();
         change.await(IDLE_CHECK_INTERVAL);
       }
     } catch (InterruptedException e) {
@@ -174,26 +192,47 @@ final class Uploads {
     private volatile boolean isFinishing;
     private long nextOffset;
 
+    /** Present for a site's own upload. */
+    private final Optional<UploadMeter.Upload> metered;
+
+    // A chunk can take seconds, and a relay's connection reports no reads.
+    private long readByteCount;
+    private long chunkByteCount;
+
     UploadStream(String childId, ServerCallStreamObserver<Receipt> response, boolean isCopy) {
       this.childId = childId;
       this.response = response;
       this.isCopy = isCopy;
+      metered =
+          replica.tier == Tier.REGIONAL && !isCopy
+              ? Optional.of(meter.startUpload(childId, System.nanoTime()))
+              : Optional.empty();
     }
 
     @Override
     public void onNext(UploadChunk chunk) {
-      recordActivity();
+      chunkByteCount += chunk.getData().size();
+      recordActivity(chunkByteCount);
       runStep(() -> receiveChunk(chunk));
     }
 
-    private void recordActivity() {
+    private void recordRead(long byteCount) {
+      readByteCount += byteCount;
+      recordActivity(readByteCount);
+    }
+
+    private void recordActivity(long totalBytes) {
       lastChunkNanos = System.nanoTime();
       activityListener.accept(childId);
+      metered.ifPresent(upload -> upload.recordTotal(totalBytes, System.nanoTime()));
+      slots.issueLeases();
     }
 
     @Override
     public void onCompleted() {
       isFinishing = true;
+      metered.ifPresent(upload -> upload.recordLastByte(System.nanoTime()));
+      slots.issueLeases();
       runStep(this::finishUpload);
     }
 
@@ -218,6 +257,7 @@ final class Uploads {
                 : null;
         upload = openUpload(chunk.getRound(), combination);
         nextOffset = chunk.getOffset();
+        metered.ifPresent(started -> started.setStartOffset(nextOffset));
         if (ended.get()) {
           releaseResources();
         }
@@ -334,7 +374,11 @@ final class Uploads {
         } else {
           sendReceipt(
               validator.acceptPayload(
-                  open.round(), open.child(), open.writer(), open.fingerprint()));
+                  open.round(),
+                  open.child(),
+                  open.writer(),
+                  open.fingerprint(),
+                  () -> metered.ifPresent(durable -> durable.recordDurability(System.nanoTime()))));
         }
       } catch (CorruptPayloadException e) {
         // The first mismatch may be this group's own stored prefix, so the child starts again.

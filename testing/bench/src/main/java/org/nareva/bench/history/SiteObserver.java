@@ -280,7 +280,7 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
       if (reservation.hasReceipt()) {
         recordReceipt(reservation.getReceipt());
       }
-    } else if (response instanceof TrialReply) {
+    } else if (response instanceof TrialReply reply && reply.getNextProbeSize() == 0) {
       hasPassedTrial = true;
     } else if (response instanceof Receipt receipt) {
       recordReceipt(receipt);

@@ -102,6 +102,11 @@ final class DropoutUpstream implements Upstream {
   }
 
   @Override
+  public long uploadProbe(long size, Duration timeout) throws InterruptedException {
+    return delegate.uploadProbe(size, timeout);
+  }
+
+  @Override
   public Receipt deliver(Offer offer, Path payload) throws IOException, InterruptedException {
     Optional<Dropout.Phase> phase = dropoutByRound.apply(offer.getRound());
     if (phase.isEmpty()) {

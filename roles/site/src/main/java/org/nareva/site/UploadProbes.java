@@ -1,0 +1,70 @@
+package org.nareva.site;
+
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.nareva.client.RoundSubscription;
+import org.nareva.client.Upstream;
+import org.nareva.protocol.v1.Grant;
+
+/**
+ * Uploads random bytes while the answer to the site's grant request asks for them, so that the
+ * region can measure its capacity before anyone pays. Only those answers decide the timing.
+ */
+final class UploadProbes {
+  private static final int MAX_PROBE_COUNT = 16;
+  private static final long FIRST_PROBE_SIZE = 64 << 10;
+  private static final long MAX_PROBE_SIZE = 32 << 20;
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  private final RoundSubscription subscription;
+  private final Upstream upstream;
+  private final Predicate<Grant> isCurrent;
+  private volatile long probeSize = FIRST_PROBE_SIZE;
+
+  UploadProbes(RoundSubscription subscription, Upstream upstream, Predicate<Grant> isCurrent) {
+    this.subscription = subscription;
+    this.upstream = upstream;
+    this.isCurrent = isCurrent;
+  }
+
+  /** Returns within {@link #POLL_INTERVAL} once {@code isRequestOpen} is false. */
+  void run(BooleanSupplier isRequestOpen) throws InterruptedException {
+    while (isRequestOpen.getAsBoolean()) {
+      Grant answer = subscription.awaitGrant(this::requestsProbe, POLL_INTERVAL);
+      if (requestsProbe(answer)) {
+        Thread sender = Thread.ofVirtual().name("probe").start(() -> sendProbes(answer));
+        try {
+          // The rest of a probe would delay the site's own release.
+          Grant next = answer;
+          while (requestsProbe(next) && isRequestOpen.getAsBoolean()) {
+            next = subscription.awaitGrant(later -> !requestsProbe(later), POLL_INTERVAL);
+          }
+        } finally {
+          sender.interrupt();
+        }
+      }
+    }
+  }
+
+  private boolean requestsProbe(Grant answer) {
+    return isCurrent.test(answer) && answer.getProbeNumber() > 0;
+  }
+
+  private void sendProbes(Grant first) {
+    try {
+      for (Grant answer = first; ; ) {
+        for (int count = 0; count < MAX_PROBE_COUNT; count++) {
+          probeSize = Math.clamp(upstream.uploadProbe(probeSize, PROBE_TIMEOUT), 1, MAX_PROBE_SIZE);
+        }
+        int number = answer.getProbeNumber();
+        do {
+          answer = subscription.awaitGrant(next -> next.getProbeNumber() > number, POLL_INTERVAL);
+        } while (answer.getProbeNumber() <= number);
+      }
+    } catch (InterruptedException _) {
+      // The region has its measurement.
+    }
+  }
+}
