@@ -128,6 +128,10 @@ public final class AggregatorNode implements AutoCloseable {
             ? new NationalRole(replica, children)
             : new RegionalRole(replica, sum, children);
     closers.push(role::close);
+    if (replica.tier == Tier.REGIONAL) {
+      closers.push(
+          Thread.ofVirtual().name("follower-sum").start(sum::accumulateAsFollower)::interrupt);
+    }
     RosterUpdates rosters = new RosterUpdates(replica, role);
     closers.push(rosters::close);
     HealthMonitor health = new HealthMonitor(replica, role, children);

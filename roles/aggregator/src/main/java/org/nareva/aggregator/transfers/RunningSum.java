@@ -9,9 +9,9 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.LocalReplica;
@@ -25,17 +25,21 @@ import org.nareva.documents.RoundSpec;
 import org.nareva.documents.SiteHeader;
 import org.nareva.documents.SumFile;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.storage.BlobId;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A regional leader's sum of the accepted payloads: one file, whatever the number of sites.
+ * A regional replica's sum of the accepted payloads: one file, whatever the number of sites.
  *
- * <p>It is a cache of the replicated state. A new leader rebuilds it from the stored payloads, and
- * any failure during an addition discards it. It is not fsynced, and nothing sends it before {@link
- * #moveTotal} has renamed it.
+ * <p>It is a cache of the replicated state. A new leader adds the stored payloads that it lacks,
+ * and any failure during an addition discards it. It is not fsynced, and nothing sends it before
+ * {@link #moveTotal} has renamed it.
  */
 public final class RunningSum {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RunningSum.class);
   private static final String FILE_NAME = "sum.tmp";
   private static final Duration IDLE_WAIT = Duration.ofSeconds(10);
 
@@ -44,6 +48,11 @@ public final class RunningSum {
 
   /** Bounds the open files. */
   private static final int MAX_PASS_PAYLOAD_COUNT = 64;
+
+  /** A successor adds fewer payloads in a small part of the time that one upload takes. */
+  private static final int MIN_FOLLOWER_PAYLOAD_COUNT = 40;
+
+  private static final Duration FOLLOWER_PASS_INTERVAL = Duration.ofMillis(250);
 
   @FunctionalInterface
   private interface Update {
@@ -56,7 +65,7 @@ public final class RunningSum {
   /** Guards the file and the fields below. */
   private final ReentrantLock lock = new ReentrantLock();
 
-  private final Set<String> addedSiteIds = new HashSet<>();
+  private final Map<String, BlobRef> addedPayloads = new HashMap<>();
   private @Nullable SumFile sum;
   private long roundNumber;
 
@@ -90,6 +99,53 @@ public final class RunningSum {
       }
     } finally {
       deleteSum(number);
+    }
+  }
+
+  /**
+   * While this replica follows, adds the accepted payloads that it holds. Runs until interrupted.
+   */
+  public void accumulateAsFollower() {
+    try {
+      while (true) {
+        boolean isLeader = replica.group.isLeader();
+        Signal.Subscription change =
+            (isLeader ? replica.applied.viewChanged : replica.applied.stateChanged).subscribe();
+        if (!replica.group.isLeader()) {
+          addHeldPayloads();
+        }
+        Thread.sleep(FOLLOWER_PASS_INTERVAL);
+        change.await(Duration.ofNanos(Long.MAX_VALUE));
+      }
+    } catch (InterruptedException _) {
+      // The node is closing.
+    }
+  }
+
+  private void addHeldPayloads() throws InterruptedException {
+    lock.lockInterruptibly();
+    try {
+      Round round = replica.getRound();
+      if (sum != null && (round.getNumber() != roundNumber || !Rounds.isInProgress(round))) {
+        deleteSum(roundNumber);
+      }
+      if (!Rounds.isInProgress(round)
+          || Rounds.countAcceptedSites(round) < MIN_FOLLOWER_PAYLOAD_COUNT
+          || damagedRound == round.getNumber()) {
+        return;
+      }
+      List<Child> heldSites =
+          listMissingSites(round).stream()
+              .filter(
+                  site -> replica.getPayloads().contains(Blobs.toId(site.getOffer().getPayload())))
+              .toList();
+      if (heldSites.size() >= MIN_PASS_PAYLOAD_COUNT) {
+        updateSum(round, file -> addSites(file, round, heldSites));
+      }
+    } catch (IOException | RefusedException e) {
+      LOGGER.debug("this follower keeps no sum of round {}", roundNumber, e);
+    } finally {
+      lock.unlock();
     }
   }
 
@@ -132,7 +188,7 @@ public final class RunningSum {
       try (var _ = replica.work.startOperation(computePassSize(round, payloads))) {
         file.addPayloads(payloads);
       }
-      batch.forEach(site -> addedSiteIds.add(site.getId()));
+      batch.forEach(site -> addedPayloads.put(site.getId(), site.getOffer().getPayload()));
     }
   }
 
@@ -153,18 +209,29 @@ public final class RunningSum {
   }
 
   private List<Child> listMissingSites(Round round) {
-    boolean isCurrent = sum != null && roundNumber == round.getNumber();
+    boolean isCurrent = isPartOf(round);
     return Rounds.getAcceptedChildren(round).stream()
-        .filter(site -> !isCurrent || !addedSiteIds.contains(site.getId()))
+        .filter(site -> !isCurrent || !addedPayloads.containsKey(site.getId()))
         .toList();
+  }
+
+  /** A move to a standby and back can remove an added payload from the round's list. */
+  private boolean isPartOf(Round round) {
+    return sum != null
+        && roundNumber == round.getNumber()
+        && Rounds.getAcceptedChildren(round).stream()
+                .filter(
+                    site -> site.getOffer().getPayload().equals(addedPayloads.get(site.getId())))
+                .count()
+            == addedPayloads.size();
   }
 
   /** Runs {@code update} on the sum of {@code round}, and discards the sum if that fails. */
   private void updateSum(Round round, Update update) throws IOException {
-    if (sum == null || roundNumber != round.getNumber()) {
+    if (sum == null || !isPartOf(round)) {
       sum = new SumFile(path, replica.getSpec(round.getSpec()));
       roundNumber = round.getNumber();
-      addedSiteIds.clear();
+      addedPayloads.clear();
     }
     boolean isValid = false;
     try {
