@@ -155,7 +155,14 @@ public final class AdmissionPolicy {
 
     boolean canGrant = !demand.waitingIds.isEmpty() && inputs.canGrant().getAsBoolean();
     if (canGrant && (fitsAll || capacity.orElse(0) >= Roster.MIN_REGION_SITES)) {
-      int uploadLimit = fitsAll && !isMeasured ? UploadMeter.MAX_UPLOAD_COUNT : meter.uploadLimit();
+      // The last sites upload together, or a straggler or a dropout among them would end alone.
+      boolean isLastWave =
+          demand.admittedCount + demand.unadmittedCount <= UploadMeter.MAX_UPLOAD_COUNT;
+      int maxCount = isLastWave ? UploadMeter.MAX_UPLOAD_COUNT : UploadMeter.STEADY_UPLOAD_COUNT;
+      int uploadLimit =
+          fitsAll && !isMeasured
+              ? UploadMeter.STEADY_UPLOAD_COUNT
+              : Math.min(maxCount, meter.uploadLimit());
       admitSites(demand, LOOKAHEAD_FACTOR * uploadLimit, maxBytes, clock);
     }
     // Close to the deadline nothing fits, whatever has delayed the grants.

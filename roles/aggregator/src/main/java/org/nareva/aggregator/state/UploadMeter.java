@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UploadMeter {
   /** Each upload buffers one flow-control window. */
-  public static final int MAX_UPLOAD_COUNT = 160;
+  public static final int MAX_UPLOAD_COUNT = 400;
+
+  /** This many fill a leader, and a failover repeats the work on each unfinished one. */
+  static final int STEADY_UPLOAD_COUNT = 160;
 
   static final int MIN_UPLOAD_COUNT = 8;
   private static final int MIN_STREAM_COUNT = 16;
@@ -124,7 +127,7 @@ public final class UploadMeter {
 
   private TransferLimit createLimit(int minCount, long nowNanos) {
     return new TransferLimit(
-        TransferLimit.computeMinCount(payloadSize, minCount, MAX_UPLOAD_COUNT),
+        TransferLimit.computeMinCount(payloadSize, minCount, STEADY_UPLOAD_COUNT),
         MAX_UPLOAD_COUNT,
         nowNanos);
   }

@@ -31,6 +31,22 @@ class AdmissionPolicyTest {
     assertThat(region.countAccepted()).isEqualTo(133);
   }
 
+  @ParameterizedTest
+  @CsvSource({"350", "450", "500", "650", "900"})
+  void stragglersAndDropoutsOfALargeRegionDoNotEndAlone(int siteCount) {
+    double rate = 160e6;
+    var region = new FluidRegion(siteCount, MAIN_PAYLOAD, FAST_LINK, rate, 1080);
+    for (int index = 0; index < siteCount; index += 20) {
+      region.sites.get(index).linkRate /= 10;
+      region.sites.get(index + 5).dropoutFraction = 0.5;
+    }
+
+    region.runRound();
+
+    assertThat(region.countLost()).isZero();
+    assertThat(region.getEndTime()).isLessThan(siteCount * MAIN_PAYLOAD / rate + 2.5);
+  }
+
   @Test
   void healthyRegionWithAShortDeadlineGrantsWithinTheLeadTime() {
     var region = new FluidRegion(70, MAIN_PAYLOAD, FAST_LINK, 120e6, 120).runRound();
