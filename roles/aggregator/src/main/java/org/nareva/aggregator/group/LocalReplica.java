@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.AggregatorOptions;
@@ -60,6 +61,7 @@ public final class LocalReplica implements AutoCloseable {
   public final WorkMonitor work;
 
   public final Consumer<AggregatorEvent> listener;
+  public final DoubleUnaryOperator cpuCapacityMapper;
 
   /**
    * Whether this leader has found that full or failing disks keep its group from storing a round.
@@ -94,6 +96,7 @@ public final class LocalReplica implements AutoCloseable {
     this.config = config;
     tier = config.getSelf().role() == Role.NATIONAL ? Tier.NATIONAL : Tier.REGIONAL;
     listener = options.listener();
+    cpuCapacityMapper = options.cpuCapacityMapper();
 
     // The group replays its log before start() returns.
     AtomicReference<Optional<ReplicaGroup>> started = new AtomicReference<>(Optional.empty());
@@ -122,6 +125,7 @@ public final class LocalReplica implements AutoCloseable {
     batcher = home.batcher;
     heldSummaries = home.heldSummaries;
     listener = event -> home.listener.accept(new AggregatorEvent.Adopted(adoptedRegionId, event));
+    cpuCapacityMapper = home.cpuCapacityMapper;
   }
 
   /**

@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
 final class CpuMonitor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CpuMonitor.class);
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(3);
   private static final long PEER_REPORT_VALIDITY_NANOS = TimeUnit.SECONDS.toNanos(100);
   private static final long TRANSFER_VALIDITY_NANOS = TimeUnit.MINUTES.toNanos(10);
 
@@ -89,7 +90,7 @@ final class CpuMonitor implements AutoCloseable {
       CpuProbe.Result result = CpuProbe.measureCapacity(threadCount);
       long now = System.nanoTime();
       return new CpuReport(
-          result.capacity(),
+          replica.cpuCapacityMapper.applyAsDouble(result.capacity()),
           result.isContended(),
           now - transferExpiryNanos < 0 ? capacityAsLeader : Double.POSITIVE_INFINITY,
           now - slowLinkExpiryNanos < 0);
@@ -154,11 +155,10 @@ final class CpuMonitor implements AutoCloseable {
     }
   }
 
-  private void compareReplicas(CpuSchedule.Check check) throws IOException {
+  private void compareReplicas(CpuSchedule.Check check) throws IOException, InterruptedException {
     var comparison = new CpuComparison(selfId, probes.getSlowReplicaIds());
     boolean arePeerReportsValid =
-        check.stage() != Stage.UPLOADING
-            && peerThreadCount == check.threadCount()
+        peerThreadCount == check.threadCount()
             && peerReports.keySet().containsAll(probes.getPeerIds())
             && System.nanoTime() - peerReportNanos < PEER_REPORT_VALIDITY_NANOS;
     Map<String, BooleanSupplier> leaderTrials = new HashMap<>();
@@ -183,6 +183,7 @@ final class CpuMonitor implements AutoCloseable {
         }
         replica.group.transferLeadership(peerId);
         replica.listener.accept(new AggregatorEvent.SteppingDown(peerId, LeaderStep.COMPUTE));
+        Thread.sleep(TRANSFER_TIMEOUT); // Another check could name another successor.
         return;
       }
     }

@@ -76,7 +76,7 @@ final class CpuSchedule {
       return Optional.empty();
     }
     isIdleCheckDue = true;
-    backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+    backoffNanos = Math.min(4 * backoffNanos, MAX_BACKOFF_NANOS);
     startWindow(writtenByteCount, nowNanos, backoffNanos);
     return Optional.of(
         new Check(stage, threadCount, remainingSize, load.totalSize() - remainingSize, rate));

@@ -55,7 +55,7 @@ class CpuScheduleTest {
   void laggingUploadsAreCheckedAtOnceThenRarelyAndAfterTheRound() {
     assertThat(runStage(createLoad(1, Stage.TRAINING), 0, 1000)).hasSize(1);
     assertThat(runStage(createLoad(1, Stage.UPLOADING), 10_000_000, 40_000))
-        .containsExactly(500L, 1500L, 3500L, 7500L, 15_500L, 31_500L);
+        .containsExactly(500L, 2500L, 10_500L, 26_500L);
     assertThat(runStage(createLoad(1, Stage.IDLE), 0, 60_000)).containsExactly(2000L);
   }
 
