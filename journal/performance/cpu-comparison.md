@@ -25,6 +25,15 @@ The loop is a chain of dependent multiplications. So the probe does not see a sl
 
 ## Results
 
+The region of 133 sites on 3 hosts of 4 cores at `dbb780dd`, with the same real-time task following the leadership. Those hosts were slower than the first set, and the unthrottled, cold first rounds took 10.4 and 9.0 s.
+
+| The throttle starts | Rounds 2 to 4, s | The transfer |
+| --- | --- | --- |
+| 2 s after the previous round | 7.9, 7.4, 7.3 | Between rounds, or 0.5 s after the opening |
+| At the opening | 8.1, 8.2, 9.0 | 0.45 to 0.5 s after the opening; the successor led within 0.1 s |
+
+Healthy replicas there measured 126 to 221 MB/s, and throttled ones 49 to 85.
+
 `testing/regression/congestion/slow_leader.py --rounds 3`: 48 sites and 4M values on 4 cores of a shared 32-core machine. Each regional replica has one core, and all other processes share the fourth, which limits a round to 10 to 12 s. One run each.
 
 | Throttle | Before: rounds 2 and 3, s | After | Transfers after |
@@ -36,7 +45,18 @@ The loop is a chain of dependent multiplications. So the probe does not see a sl
 
 The busy loops show no gain in time: the old leader kept up with the sites' one core.
 
+## Cost
+
+A sample takes 0.1 CPU s for each started 192 MiB of the round's uploads, and at most 0.4. By that count:
+
+| Case | CPU s |
+| --- | --- |
+| An idle hour, or a round below 64 MiB | 0; no timer runs |
+| A round of 24 sites and 4M values | 0.1, or 0.3 if the followers' reports are older than 100 s |
+| A round of 133 sites | 0.4 or 1.2; 0.4 more for each check of lagging uploads, and for one after the round |
+| A suspicion | Up to 3 more samples on every replica |
+
 ## Wrong guesses
 
 - **"A follower is slow if any replica is much faster."** On shared cores a busy leader's many threads get a larger share: it measured 50 MB/s, and equal followers 18 and 13. Only another follower counts now.
-- **"Lagging uploads are rare."** Sites that pay one after another made all three replicas probe three times a round. The first sample is now the leader's alone, and the interval grows fourfold.
+- **"Lagging uploads are rare."** Sites that pay one after another made all three replicas probe three times a round. The first sample is now the leader's alone, and the interval grows fourfold unless the rate drops.

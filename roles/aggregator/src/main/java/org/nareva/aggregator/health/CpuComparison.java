@@ -23,8 +23,10 @@ final class CpuComparison {
   /** Replicas that all wait for cores differ by chance. */
   private static final double MIN_CONTENDED_RATIO = 4;
 
-  /** The fraction of the required ratio that each single sample must reach. */
+  // The fraction of the required ratio that each single sample must reach. During uploads, no quota
+  // is unused, and further samples would delay a healthy leader.
   private static final double SUSPICION_FACTOR = 0.75;
+  private static final double UPLOADING_SUSPICION_FACTOR = 0.9;
 
   /** The sites' links take at least this long for the uploads, whatever the leader's speed. */
   private static final double MIN_UPLOAD_SECONDS = 2;
@@ -34,11 +36,16 @@ final class CpuComparison {
   /** A leader whose uploads use less of its capacity is waiting for its links or its sites. */
   private static final double MIN_UTILIZATION = 0.125;
 
+  private final CpuSchedule.Check check;
+  private final double suspicionFactor;
   private final String leaderId;
   private final Set<String> previousSlowIds;
   private final List<Map<String, CpuReport>> samples = new ArrayList<>();
 
-  CpuComparison(String leaderId, Set<String> previousSlowIds) {
+  CpuComparison(CpuSchedule.Check check, String leaderId, Set<String> previousSlowIds) {
+    this.check = check;
+    suspicionFactor =
+        check.stage() == Stage.UPLOADING ? UPLOADING_SUSPICION_FACTOR : SUSPICION_FACTOR;
     this.leaderId = leaderId;
     this.previousSlowIds = previousSlowIds;
   }
@@ -84,7 +91,7 @@ final class CpuComparison {
   }
 
   /** Returns those of {@code peerIds} that would finish the uploads sooner, slow ones last. */
-  List<String> findSuccessors(CpuSchedule.Check check, List<String> peerIds) {
+  List<String> findSuccessors(List<String> peerIds) {
     if (!isComplete()) {
       return List.of();
     }
@@ -99,7 +106,7 @@ final class CpuComparison {
     return peerIds.stream()
         .filter(id -> measuredIds.contains(id) && !getLastReport(id).hasSlowLink())
         .filter(id -> isMuchFaster(id, leaderId, loadFactor))
-        .filter(id -> isWorthTransfer(check, ownCapacity, loadFactor * getMeanCapacity(id)))
+        .filter(id -> isWorthTransfer(ownCapacity, loadFactor * getMeanCapacity(id)))
         .sorted(Comparator.comparing(slowIds::contains))
         .toList();
   }
@@ -112,8 +119,7 @@ final class CpuComparison {
         .orElseThrow();
   }
 
-  private static boolean isWorthTransfer(
-      CpuSchedule.Check check, double ownCapacity, double peerCapacity) {
+  private boolean isWorthTransfer(double ownCapacity, double peerCapacity) {
     // A successor verifies and adds what has arrived, which is about half of the work.
     double peerSeconds = (check.remainingSize() + check.receivedSize() / 2.0) / peerCapacity;
     return check.remainingSize() / ownCapacity
@@ -144,7 +150,7 @@ final class CpuComparison {
             .allMatch(
                 sample ->
                     getReport(sample, id).capacity()
-                        >= SUSPICION_FACTOR * ratio * getReport(sample, otherId).capacity());
+                        >= suspicionFactor * ratio * getReport(sample, otherId).capacity());
   }
 
   /**
@@ -169,8 +175,8 @@ final class CpuComparison {
     return ids.stream().filter(other -> !other.equals(leaderId) || previousSlowIds.contains(id));
   }
 
-  private static boolean mayBeMuchFaster(CpuReport report, CpuReport other) {
-    return report.capacity() >= SUSPICION_FACTOR * getRequiredRatio(report) * other.capacity();
+  private boolean mayBeMuchFaster(CpuReport report, CpuReport other) {
+    return report.capacity() >= suspicionFactor * getRequiredRatio(report) * other.capacity();
   }
 
   private static double getRequiredRatio(CpuReport faster) {

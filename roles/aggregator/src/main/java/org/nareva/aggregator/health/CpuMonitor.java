@@ -156,7 +156,7 @@ final class CpuMonitor implements AutoCloseable {
   }
 
   private void compareReplicas(CpuSchedule.Check check) throws IOException, InterruptedException {
-    var comparison = new CpuComparison(selfId, probes.getSlowReplicaIds());
+    var comparison = new CpuComparison(check, selfId, probes.getSlowReplicaIds());
     boolean arePeerReportsValid =
         peerThreadCount == check.threadCount()
             && peerReports.keySet().containsAll(probes.getPeerIds())
@@ -174,7 +174,7 @@ final class CpuMonitor implements AutoCloseable {
       comparison.recordSample(sample);
     }
     publishSlowReplicas(comparison.findSlowIds(), sample);
-    for (String peerId : comparison.findSuccessors(check, rankPeers())) {
+    for (String peerId : comparison.findSuccessors(rankPeers())) {
       if (leaderTrials.computeIfAbsent(peerId, leaderTrialStarter).getAsBoolean()
           && isTransferAllowed(check)) {
         if (check.stage() == Stage.UPLOADING) {

@@ -23,6 +23,12 @@ final class CpuSchedule {
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(16);
   private static final double MAX_REMAINING_SECONDS = 4;
 
+  /** A rate below this fraction of the peak since the last check ends the backoff. */
+  private static final double MAX_DROPPED_RATE_FRACTION = 0.6;
+
+  /** Sites that arrive in bursts cause many drops. */
+  private static final int MAX_DROP_CHECK_COUNT = 2;
+
   /** In bytes a second. Below it, a link is the limit, or the leader fails its other steps too. */
   private static final long MIN_UPLOAD_RATE = 4 << 20;
 
@@ -47,6 +53,9 @@ final class CpuSchedule {
   private long windowStartByteCount;
   private long roundStartByteCount;
   private long backoffNanos;
+  private long backoffEndNanos;
+  private double peakRate;
+  private int dropCheckCount;
 
   /** {@code writtenByteCount} is the total of the uploaded bytes that this replica has stored. */
   Optional<Check> findDueCheck(RoundLoad load, long writtenByteCount, long nowNanos) {
@@ -71,13 +80,22 @@ final class CpuSchedule {
     boolean isLagging =
         rate >= MIN_UPLOAD_RATE
             && remainingSize > Math.max(load.totalSize() / 4.0, rate * MAX_REMAINING_SECONDS);
+    startWindow(writtenByteCount, nowNanos, WINDOW_NANOS);
+    peakRate = Math.max(peakRate, rate);
     if (!isLagging) {
-      startWindow(writtenByteCount, nowNanos, WINDOW_NANOS);
+      return Optional.empty();
+    }
+    if (nowNanos - backoffEndNanos >= 0) {
+      backoffNanos = Math.min(4 * backoffNanos, MAX_BACKOFF_NANOS);
+      backoffEndNanos = nowNanos + backoffNanos;
+    } else if (rate < MAX_DROPPED_RATE_FRACTION * peakRate
+        && dropCheckCount < MAX_DROP_CHECK_COUNT) {
+      dropCheckCount++;
+    } else {
       return Optional.empty();
     }
     isIdleCheckDue = true;
-    backoffNanos = Math.min(4 * backoffNanos, MAX_BACKOFF_NANOS);
-    startWindow(writtenByteCount, nowNanos, backoffNanos);
+    peakRate = 0;
     return Optional.of(
         new Check(stage, threadCount, remainingSize, load.totalSize() - remainingSize, rate));
   }
@@ -99,6 +117,9 @@ final class CpuSchedule {
     round = load.round();
     stage = load.stage();
     backoffNanos = WINDOW_NANOS;
+    backoffEndNanos = nowNanos;
+    peakRate = 0;
+    dropCheckCount = 0;
     isWaitingForTimer = stage == Stage.IDLE ? isIdleCheckDue : stage != Stage.COORDINATING;
     long delayNanos =
         switch (stage) {

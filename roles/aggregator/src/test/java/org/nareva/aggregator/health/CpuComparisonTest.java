@@ -42,7 +42,7 @@ class CpuComparisonTest {
     void runChecks(int count, Check check, ToDoubleFunction<String> getShare) {
       for (int index = 0; index < count; index++) {
         String leaderId = leaderIds.getLast();
-        var comparison = new CpuComparison(leaderId, slowIds);
+        var comparison = new CpuComparison(check, leaderId, slowIds);
         for (; comparison.needsSample(); sampleCount++) {
           Map<String, CpuReport> sample = new HashMap<>();
           runningIds.forEach(id -> sample.put(id, createReport(id, getShare.applyAsDouble(id))));
@@ -50,7 +50,7 @@ class CpuComparisonTest {
         }
         slowIds = comparison.findSlowIds();
         List<String> successorIds =
-            comparison.findSuccessors(check, IDS.stream().filter(id -> !isLeader(id)).toList());
+            comparison.findSuccessors(IDS.stream().filter(id -> !isLeader(id)).toList());
         if (!successorIds.isEmpty()) {
           if (check.stage() == Stage.UPLOADING) {
             capacitiesAsLeader.put(leaderId, comparison.getMeanCapacity(leaderId));

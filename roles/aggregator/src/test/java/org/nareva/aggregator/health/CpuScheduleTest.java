@@ -60,6 +60,16 @@ class CpuScheduleTest {
   }
 
   @Test
+  void firstDropsOfTheRateEndTheBackoff() {
+    RoundLoad load = createLoad(1, Stage.UPLOADING);
+    assertThat(runStage(load, 40_000_000, 3000)).containsExactly(500L, 2500L);
+    for (int index = 0; index < 3; index++) {
+      assertThat(runStage(load, 10_000_000, 1000)).isEqualTo(index < 2 ? List.of(500L) : List.of());
+      assertThat(runStage(load, 40_000_000, 1000)).isEmpty();
+    }
+  }
+
+  @Test
   void congestedLinksAndSmallRoundsAreNotChecked() {
     assertThat(runStage(createLoad(1, Stage.UPLOADING), 2_000_000, 100_000)).isEmpty();
     for (Stage stage : Stage.values()) {
