@@ -15,7 +15,7 @@
 
 **Fix.** `Header.other_tasks` has 256 bytes less the federation's name, at about 21 bytes a task. A task that it omits is charged only for rounds up to `omitted_round`, so one that the site never joined costs nothing until the list has overflowed. The site signs the field, and nobody else reads it.
 
-**Tests.** `TaskSpendsTest`.
+**Tests.** `TaskSpendsTest`, `TasksTest.tasksAndTheCapSurviveTheLossOfTheNationalDiskAndOfALedger`.
 
 **Cost.** 3 bytes a header with one task, and at most 260 with many.
 

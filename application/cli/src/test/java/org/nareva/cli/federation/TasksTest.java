@@ -27,7 +27,9 @@ import org.nareva.model.ModelDescription;
 import org.nareva.model.evaluation.PrivateEvaluation;
 import org.nareva.privacy.Accountant;
 import org.nareva.privacy.Budget;
+import org.nareva.protocol.v1.TaskSplit;
 import org.nareva.protocol.v1.Version;
+import org.nareva.site.ledger.Ledger;
 import org.nareva.site.records.RecordsImport;
 import org.nareva.storage.DurableFiles;
 import org.nareva.tensors.TensorFile;
@@ -323,8 +325,26 @@ class TasksTest {
       // The adopted header stands for six releases, and the cap allows one more.
       assertThat(federation.listPaidTasks(SITE)).containsExactly("main", "next");
       assertThat(federation.listPaidTasks("region-0-site-1")).hasSize(8);
+      assertThat(readOtherSpends(nodes, SITE))
+          .isEqualTo(readOtherSpends(nodes, "region-0-site-1"))
+          .hasSize(3);
       federation.requireAudit("audit.json");
     }
+  }
+
+  /** Returns the spends on other tasks that a site's last header states, in increasing order. */
+  private static List<Long> readOtherSpends(InProcessFederation nodes, String siteId)
+      throws Exception {
+    TaskSplit split =
+        Ledger.readEntries(nodes.directory.loadNode(siteId).getDataDirectory())
+            .getLast()
+            .getHeader()
+            .getOtherTasks();
+    return Stream.concat(
+            Stream.of(split.getFirstTaskSpent()),
+            split.getTasksList().stream().map(TaskSplit.Entry::getSpent))
+        .sorted()
+        .toList();
   }
 
   /** Returns the risks of the first seven records. */
