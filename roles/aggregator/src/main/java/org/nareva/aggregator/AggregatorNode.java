@@ -8,9 +8,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.DoubleStream;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.RosterUpdates;
 import org.nareva.aggregator.health.HealthMonitor;
@@ -159,7 +161,15 @@ public final class AggregatorNode implements AutoCloseable {
     services.add(rosters.createService());
     ReaderStore readers = ReaderStore.open(replica.config);
     services.add(new ReaderService(readers));
-    services.add(new LinkService(replica, authorizer, health, downloads::findSaturatedRate));
+    Supplier<OptionalDouble> saturatedRate =
+        () ->
+            DoubleStream.concat(
+                    downloads.findSaturatedRate().stream(),
+                    role.findUploadMeter().stream()
+                        .flatMapToDouble(
+                            meter -> meter.findSaturatedRate(System.nanoTime()).stream()))
+                .min();
+    services.add(new LinkService(replica, authorizer, health, saturatedRate));
     closers.push(RpcServer.start(replica.config, services, interceptors)::close);
     status = statusHandlers::createStatus;
     stepChecker = health::checkStep;

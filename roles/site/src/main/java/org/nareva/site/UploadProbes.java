@@ -31,21 +31,34 @@ final class UploadProbes {
 
   /** Returns within {@link #POLL_INTERVAL} once {@code isRequestOpen} is false. */
   void run(BooleanSupplier isRequestOpen) throws InterruptedException {
-    while (isRequestOpen.getAsBoolean()) {
-      Grant answer = subscription.awaitGrant(this::requestsProbe, POLL_INTERVAL);
-      if (requestsProbe(answer)) {
+    if (!awaitProbeRequest(/* isExpected= */ true, isRequestOpen)) {
+      return;
+    }
+    // A leader whose own link is the slow one must be replaced, even if it admits nobody.
+    try (var _ = upstream.watchLinks()) {
+      do {
+        Grant answer = subscription.getGrant();
         Thread sender = Thread.ofVirtual().name("probe").start(() -> sendProbes(answer));
         try {
-          // The rest of a probe would delay the site's own release.
-          Grant next = answer;
-          while (requestsProbe(next) && isRequestOpen.getAsBoolean()) {
-            next = subscription.awaitGrant(later -> !requestsProbe(later), POLL_INTERVAL);
-          }
+          var _ = awaitProbeRequest(/* isExpected= */ false, isRequestOpen);
         } finally {
+          // The rest of a probe would delay the site's own release.
           sender.interrupt();
         }
+      } while (awaitProbeRequest(/* isExpected= */ true, isRequestOpen));
+    }
+  }
+
+  /** Returns false if the grant request ends first. */
+  private boolean awaitProbeRequest(boolean isExpected, BooleanSupplier isRequestOpen)
+      throws InterruptedException {
+    Predicate<Grant> condition = answer -> requestsProbe(answer) == isExpected;
+    while (isRequestOpen.getAsBoolean()) {
+      if (condition.test(subscription.awaitGrant(condition, POLL_INTERVAL))) {
+        return true;
       }
     }
+    return false;
   }
 
   private boolean requestsProbe(Grant answer) {
@@ -54,14 +67,14 @@ final class UploadProbes {
 
   private void sendProbes(Grant first) {
     try {
-      for (Grant answer = first; ; ) {
+      for (Grant answer = first; requestsProbe(answer); ) {
         for (int count = 0; count < MAX_PROBE_COUNT; count++) {
           probeSize = Math.clamp(upstream.uploadProbe(probeSize, PROBE_TIMEOUT), 1, MAX_PROBE_SIZE);
         }
         int number = answer.getProbeNumber();
         do {
-          answer = subscription.awaitGrant(next -> next.getProbeNumber() > number, POLL_INTERVAL);
-        } while (answer.getProbeNumber() <= number);
+          answer = subscription.awaitGrant(next -> next.getProbeNumber() != number, POLL_INTERVAL);
+        } while (answer.getProbeNumber() == number);
       }
     } catch (InterruptedException _) {
       // The region has its measurement.

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.nareva.client.TransferMonitor;
 import org.nareva.client.Upstream;
 import org.nareva.documents.SiteHeader;
 import org.nareva.protocol.Hashes;
@@ -198,6 +199,11 @@ final class FakeRegion implements Upstream {
     probeSizes.add(size);
     notifyAll();
     return 2 * size;
+  }
+
+  @Override
+  public TransferMonitor.Watch watchLinks() {
+    return () -> {};
   }
 
   synchronized List<Long> awaitProbes(int expectedCount) throws InterruptedException {

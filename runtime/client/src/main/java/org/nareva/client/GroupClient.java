@@ -202,6 +202,11 @@ public final class GroupClient implements Upstream {
   }
 
   @Override
+  public TransferMonitor.Watch watchLinks() {
+    return transfers.watchTransfer();
+  }
+
+  @Override
   public Receipt deliver(Offer offer, Path payload) throws IOException, InterruptedException {
     return deliverUnlessQueued(offer, payload)
         .orElseThrow(() -> new RefusedException(Reason.MALFORMED, "the group queued the payload"));

@@ -108,6 +108,11 @@ public final class RegionClient implements Upstream {
   }
 
   @Override
+  public TransferMonitor.Watch watchLinks() {
+    return getClient().watchLinks();
+  }
+
+  @Override
   public Receipt deliver(Offer offer, Path payload) throws IOException, InterruptedException {
     return callAssignee(group -> group.deliver(offer, payload));
   }

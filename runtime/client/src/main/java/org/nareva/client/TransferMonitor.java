@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class TransferMonitor {
   /** Ends with the transfer. */
-  interface Watch extends AutoCloseable {
+  public interface Watch extends AutoCloseable {
     @Override
     void close();
   }

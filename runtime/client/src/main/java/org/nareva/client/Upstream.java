@@ -62,6 +62,9 @@ public interface Upstream extends AutoCloseable {
    */
   long uploadProbe(long size, Duration timeout) throws InterruptedException;
 
+  /** Compares the replicas' links as during an overdue transfer, until the result is closed. */
+  TransferMonitor.Watch watchLinks();
+
   /**
    * Reserves {@code offer}, then uploads {@code payload} from the offset that the group has.
    *

@@ -109,6 +109,7 @@ final class GrantHandler {
     RoundSubscription national = subscription.get();
     if (round.getPhase() != Phase.PHASE_COLLECTING
         || national.getView().getRound() != round.getNumber()) {
+      meter.setLacksCapacity(false);
       return OptionalInt.empty();
     }
     if (admissionRound != round.getNumber()) {
@@ -127,6 +128,7 @@ final class GrantHandler {
             () -> takeSnapshot().policy().findDenial().isEmpty(),
             national.isConnected(GrantPolicy.MAX_EVIDENCE_AGE)),
         clock);
+    meter.setLacksCapacity(admission.getCapacity().isPresent());
     return admission.getCapacity();
   }
 

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,7 @@ public final class UploadMeter {
   private double peakLinkRate;
   private double maxUploadRate;
   private long payloadSize;
+  private boolean lacksCapacity;
 
   public UploadMeter(long nowNanos) {
     link = new TransferLimit(MIN_STREAM_COUNT, MAX_UPLOAD_COUNT, nowNanos);
@@ -90,6 +92,20 @@ public final class UploadMeter {
       payloadCount += upload.siteId != null && upload.isReceiving(nowNanos) ? 1 : 0;
     }
     return link.getLimit(nowNanos) - payloadCount;
+  }
+
+  /** Records whether the region's capacity keeps sites from paying. */
+  public synchronized void setLacksCapacity(boolean value) {
+    lacksCapacity = value;
+  }
+
+  /** Returns the link's rate, once sites have waited long enough to measure it. */
+  public synchronized OptionalDouble findSaturatedRate(long nowNanos) {
+    boolean isSaturated = countFreeStreams(nowNanos) <= 0 || lacksCapacity;
+    TransferLimit.Window window = link.getWindow(nowNanos);
+    return isSaturated && window.seconds() >= 1
+        ? OptionalDouble.of(window.rate())
+        : OptionalDouble.empty();
   }
 
   public synchronized Snapshot getSnapshot(long nowNanos) {

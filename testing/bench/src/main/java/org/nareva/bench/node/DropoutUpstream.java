@@ -11,6 +11,7 @@ import java.util.function.ObjLongConsumer;
 import org.nareva.bench.control.NodeEvent.Kind;
 import org.nareva.bench.workload.Dropout;
 import org.nareva.client.RoundSubscription;
+import org.nareva.client.TransferMonitor;
 import org.nareva.client.Upstream;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.CheckIn;
@@ -104,6 +105,11 @@ final class DropoutUpstream implements Upstream {
   @Override
   public long uploadProbe(long size, Duration timeout) throws InterruptedException {
     return delegate.uploadProbe(size, timeout);
+  }
+
+  @Override
+  public TransferMonitor.Watch watchLinks() {
+    return delegate.watchLinks();
   }
 
   @Override
