@@ -1,6 +1,7 @@
 package org.nareva.aggregator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,8 +11,10 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundResult;
+import org.opentest4j.MultipleFailuresError;
 
 class AdmissionPolicyTest {
   private static final long SMALL_PAYLOAD = 700_000;
@@ -21,7 +24,7 @@ class AdmissionPolicyTest {
   @Test
   void healthyRegionGrantsAtOnceWithoutProbes() {
     var region = new FluidRegion(133, MAIN_PAYLOAD, FAST_LINK, 120e6, 900);
-    region.sites.forEach(site -> site.linkRate /= site.id.endsWith("00") ? 10 : 1);
+    region.sites.forEach(site -> site.linkRate /= site.id.endsWith("50") ? 10 : 1);
 
     region.runRound();
 
@@ -149,6 +152,17 @@ class AdmissionPolicyTest {
 
     assertThat(second.runRound().countLost()).isZero();
     assertThat(second.policy.isOverloaded()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "sites pay without a measurement if all uploads fit at 8 Mbit/s",
+      withExceptions = MultipleFailuresError.class)
+  void regionBelowTheAssumedRateLosesNothingInItsFirstRound() {
+    int lostCount =
+        new FluidRegion(200, SMALL_PAYLOAD, FAST_LINK, 0.5e6, 180).runRound().countLost();
+
+    assertSoftly(softly -> softly.assertThat(lostCount).isZero());
   }
 
   @Test

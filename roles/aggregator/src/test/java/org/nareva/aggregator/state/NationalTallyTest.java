@@ -65,6 +65,17 @@ class NationalTallyTest {
   }
 
   @Test
+  void sitesBeyondTheirRegionsCapacitySupportNoLease() {
+    openRound(39);
+    editProgress("c3", progress -> progress.setCapacitySiteCount(9));
+    assertThat(createDirective().getLeaseMillis()).isPositive();
+
+    editProgress("c3", progress -> progress.setCapacitySiteCount(8));
+
+    assertDenied("floor of 39");
+  }
+
+  @Test
   void regionThatHasCheckedInAndNotOpenedTheRoundSupportsNoLease() {
     openRound(31);
 
