@@ -30,6 +30,7 @@ A region reports how many sites fit, and the national lease counts no more. The 
 | Both directions | 60 s | `04a57a09` | Refused | 51 | 60 |
 | Both directions | 60 s | Admission alone | Refused: the downloads took the whole round | 10 | 60 |
 | Both directions | 60 s | With downloads in turn | 101 | 0 | 62 |
+| Both directions | 180 s | With downloads in turn | 200 | 0 | 76 |
 | Uploads only | 60 s | Probes of 512 KiB | 114 | 0 | 61 |
 | Uploads only | 60 s | Probes that start at 64 KiB | 176 | 0 | 57 |
 
