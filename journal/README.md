@@ -25,6 +25,7 @@ The tables list the key decisions. The other entries in each directory are mostl
 | [Probation and backoffs for sites that fail](rounds/k03-probation.md) | [Grants](rounds/grants.md) |
 | [Grant, then pay](rounds/grants.md) | Its separate call: [grants on the subscription](rounds/grants-on-the-subscription.md) |
 | [Default timeouts](rounds/failure-detection.md) | Who omits a silent site: [the national tier closes the round](rounds/national-close.md) |
+| [Pay only for an upload that fits](rounds/upload-admission.md) | |
 | [A standby adopts a region](rounds/standby-regions.md) | |
 | [Forwarding around partial partitions](rounds/reachability.md) | Its rules for stepping down: [leader health](replication/leader-health.md) |
 | [Finding a faulty site by exclusion](rounds/faulty-site-search.md) | |

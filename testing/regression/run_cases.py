@@ -39,7 +39,6 @@ EXPECTED_TO_FAIL = {
     "losses/7-region-without-sites",
     "losses/8-slow-links",
     "tasks/13-repeated-query",
-    "operator/20-unready-after-lost-file",
     "tasks/19-moved-site-directory",
     "tasks/9-closed-query-share",
 }
