@@ -57,6 +57,9 @@ public final class FailureDetector {
 
   private static final long MAX_UPLOAD_GAP_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** With fewer awaited sites for each upload, their heartbeats cost little beside the uploads. */
+  private static final int AWAITED_COUNT_PER_UPLOAD = 3;
+
   private static final Duration OVERDUE_DELAY = Duration.ofSeconds(3);
 
   /** A move follows the sites' search delay by 1 s, and a site needs 1 s less than its timeout. */
@@ -386,8 +389,18 @@ public final class FailureDetector {
             .filter(child -> child.isSubscribed && child.report.getFinishedRound() < roundNumber)
             .filter(child -> nowNanos - child.silentSinceNanos < MAX_AWAITED_DELAY.toNanos())
             .count();
-    return HeartbeatPacing.computeRoundInterval(
-        awaitedCount, nowNanos - roundStartNanos + inheritedAgeNanos, commonMarginNanos);
+    Duration interval =
+        HeartbeatPacing.computeRoundInterval(
+            awaitedCount, nowNanos - roundStartNanos + inheritedAgeNanos, commonMarginNanos);
+    long uploadingCount =
+        states.stream()
+            .filter(child -> child.uploadedAtNanos.isPresent())
+            .filter(child -> nowNanos - child.uploadedAtNanos.getAsLong() < UPLOAD_DISCOUNT_NANOS)
+            .count();
+    // The seal is near, and waits for the announced interval of a site that drops out now.
+    return commonMarginNanos == 0 && uploadingCount * AWAITED_COUNT_PER_UPLOAD > awaitedCount
+        ? Comparators.min(interval, Duration.ofNanos(UPLOAD_DISCOUNT_NANOS))
+        : interval;
   }
 
   /**

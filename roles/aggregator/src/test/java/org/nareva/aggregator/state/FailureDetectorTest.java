@@ -368,6 +368,28 @@ class FailureDetectorTest {
     assertThat(detector.getMinHeartbeatInterval()).isEqualTo(Duration.ofMillis(expectedMillis));
   }
 
+  @ParameterizedTest
+  @CsvSource({"200, 250, 1500", "100, 250, 8000", "200, 6000, 8000"})
+  void heartbeatIntervalIsShortWhileManySitesUploadWithoutAnOverload(
+      int uploadingCount, int gapMillis, int expectedMillis) {
+    region.apply(region.createOpen(2, 400));
+    List<String> ids = region.getRound().getChildrenList().stream().map(Child::getId).toList();
+    ChildReport report = ChildReport.newBuilder().setIntervalMillis(250).build();
+    var detector = new FailureDetector(Tier.REGIONAL, schedule, 0);
+    var _ = detector.classifyChildren(ids, region.getRound(), schedule, new PolicyClock(0));
+    long nowNanos = 12_000_000_000L;
+    for (long nanos = 0; nanos <= nowNanos; nanos += gapMillis * 1_000_000L) {
+      for (String id : ids) {
+        detector.recordReport(id, report, nanos);
+      }
+    }
+    ids.subList(0, uploadingCount).forEach(id -> detector.recordUpload(id, nowNanos));
+
+    var _ = detector.classifyChildren(ids, region.getRound(), schedule, new PolicyClock(nowNanos));
+
+    assertThat(detector.getMinHeartbeatInterval()).isEqualTo(Duration.ofMillis(expectedMillis));
+  }
+
   @Test
   void successorDoesNotExpectASiteThatHadDisconnected() {
     List<String> ids = List.of("live", "stopped");
