@@ -27,7 +27,7 @@ requests stop by themselves, and the link between the replicas stays full. A cop
 
 ## Measurements
 
-133 sites on [one machine](regional-takeover.md#method), with 62 MB/s between any two replicas. One run each; the second has the relay too.
+133 sites on [one machine](regional-takeover.md#method), with 62 MB/s between any two replicas. One run each; the second also had a relay to the third replica, which helps only after the kill and was removed.
 
 | s from the first upload to the offered sum | Before | After |
 | --- | --- | --- |
@@ -36,5 +36,7 @@ requests stop by themselves, and the link between the replicas stays full. A cop
 
 **On a third set of hosts it gained nothing:** 26.6 and 26.0 s, against 25.6 and 22.5 s for 0.5.0. There the pair carried 150 to 185 MB/s, the leader's host was 80% busy, and almost no copy started.
 A leader that waits for a core makes every site look slow. Those rounds lost 8 s to [their last sites](regional-takeover.md).
+
+On a fourth set, with the last 400 sites uploading together, the copies did start: 24.8 and 18.7 s against 33.0 and 24.2 s, for 35% more uploaded bytes. That run does not separate the two changes.
 
 The cost is up to twice the bytes of the selected sites, and one more call for each upload of 2 MiB or more.

@@ -16,8 +16,7 @@ A leader stores 100 to 150 MB/s on that core, at 43 to 48 ms for a contribution.
 
 | Change | Case | Before | After | Cost |
 | --- | --- | --- | --- | --- |
-| The target relays unaccepted uploads to the third replica (`PayloadRelay`) | 133 sites, 1.6 Gbit/s: from a kill to the offered sum | 4.5 | 2.6 | Regional CPU of 3 rounds: 38.4 to 40.5 s. A third transfer of most bytes |
-| The target keeps a running sum | The same, 1 Gbit/s between replicas, killed at the seal | 1.43 | 0.79 | Of 2 rounds: 27.9 to 29.5 s |
+| The target keeps a running sum | 133 sites, 1 Gbit/s between replicas: from a kill at the seal to the offered sum | 1.43 | 0.79 | Regional CPU of 2 rounds: 27.9 to 29.5 s |
 | The last 400 sites upload together (`AdmissionPolicy`) | 500 sites, 0.5 Gbit/s between replicas: the last receipt | 23.9 | 19.3 | Peak memory: 449 to 485 MiB |
 | | The same with a kill at 100 acceptances | 31.0 | 22.8 | |
 | At most 16 acceptances wait for one commit | Not measured by itself | | | A few more log entries |
@@ -26,12 +25,23 @@ A leader stores 100 to 150 MB/s on that core, at 43 to 48 ms for a contribution.
 The runs of 500 sites are not a clean pair. The first had a profiler, and lost 6 s of its second round to one site's backoff. The second had the running sum, and a prototype of the rule in the upload slots.
 In both, the seal came up to 6 s after the last receipt: a dropout had announced a heartbeat interval of up to 8 s. That led to the last row.
 
-On three hosts of 4 cores, with the relay and [direct copies](direct-copies.md), 133 sites with a kill took 8.1 and 8.4 s. Before, on other hosts, they took 8.7 and 8.8 s.
-
-**The relay is not fsynced, and has 4 calls in flight, where a leader has 12.** So it costs no disk write in a short round, and yields to counted copies. It starts at 256 MiB of open uploads, and ends at a payload's acceptance.
-A relayed prefix keeps its parity, since its replica can become the successor.
-
 **Not all sites at once.** They would all finish together, so a failover would repeat the verification of the whole region, and all fsyncs would come last. This is reasoned, not measured.
+
+## A relay to the third replica: removed
+
+The target forwarded unaccepted uploads over its idle link, with 4 calls in flight and no fsync, once the open uploads had 256 MiB (`be2536a6`). All local runs above had it.
+With 133 sites and 1.6 Gbit/s for each replica, it cut the time from a kill to the offered sum from 4.5 to 2.6 s, for 6% more CPU time.
+
+It lost on three hosts of 4 cores, where the network costs CPU time for each byte, and the target also receives [direct copies](direct-copies.md). With 500 sites, one run each:
+
+| Code | Round 1, s | With a kill at 30 acceptances, s | Regional CPU, s | Uploaded bytes for a value |
+| --- | --- | --- | --- | --- |
+| 0.5.0 | 33.0 | 24.2 | 112 | 1.26 |
+| Direct copies, the running sum, the prototype of the last 400, and the relay | 25.6 | 21.7 | 171 | 1.67 |
+| **The same without the relay** | 24.8 | 18.7 | 142 | 1.69 |
+| With the relay, and copies for sites that are only as fast as their share | 22.0 | 20.5 | 150 | 1.71 |
+
+With the relay, 133 sites and a kill took 8.1 and 8.4 s, against 8.7 and 8.8 s on other hosts, which does not isolate a gain. It cannot run without the store's internals, so `experiments` has only its nearest design, `THREE_COPIES`.
 
 ## Not built
 

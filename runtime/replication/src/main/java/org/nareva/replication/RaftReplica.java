@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.util.function.CheckedFunction;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.consensus.EntryFormat;
 import org.nareva.replication.consensus.PayloadHooks;
@@ -21,7 +20,6 @@ import org.nareva.replication.consensus.StaleMarker;
 import org.nareva.replication.payloads.BlobStore;
 import org.nareva.replication.payloads.PayloadBacklog;
 import org.nareva.replication.payloads.PayloadMaintenance;
-import org.nareva.replication.payloads.PayloadRelay;
 import org.nareva.replication.payloads.PayloadService;
 import org.nareva.replication.payloads.PushBarrier;
 import org.nareva.replication.payloads.ReplicatedPayloads;
@@ -113,17 +111,10 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
     if (application.mayRecoverCommands() && new StaleMarker(config.dataDirectory()).isPresent()) {
       store.startQuarantine();
     }
-    // A leader pushes instead, and an accepted payload is on a majority.
-    var relay =
-        new PayloadRelay(store, network, id -> !node.isLeader() && !backlog.isUsedByState(id));
-    var payloadService = new PayloadService(store, relay);
+    var payloadService = new PayloadService(store);
     handlers.put(PeerMethod.LIST_PUSHES, _ -> barrier.listPushes());
     handlers.put(PeerMethod.GET_PAYLOAD_STATUS, payloadService::handleStatus);
-    handlers.put(
-        PeerMethod.PUSH_PAYLOAD, createPushHandler(payloadService::handleInOrder, payloadService));
-    handlers.put(
-        PeerMethod.RELAY_PAYLOAD,
-        createPushHandler(payloadService::handleRelayInOrder, payloadService::handleRelay));
+    handlers.put(PeerMethod.PUSH_PAYLOAD, createPushHandler(payloadService));
     handlers.put(PeerMethod.AWAIT_PAYLOAD_LENGTH, payloadService::handleAwaitLength);
     handlers.put(PeerMethod.READ_PAYLOAD, payloadService::handleRead);
     handlers.put(
@@ -140,9 +131,7 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
   }
 
   /** A refused disk deletes nothing and is about to be replaced, so it stores no copy. */
-  private PeerNetwork.Handler createPushHandler(
-      CheckedFunction<ByteBuffer, byte @Nullable [], IOException> inOrderHandler,
-      PeerNetwork.Handler handler) {
+  private PeerNetwork.Handler createPushHandler(PayloadService service) {
     return new PeerNetwork.Handler() {
       @Override
       public byte @Nullable [] handleInOrder(ByteBuffer request) throws IOException {
@@ -150,12 +139,12 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
         if (refusal.isPresent()) {
           throw new IOException(refusal.get());
         }
-        return inOrderHandler.apply(request);
+        return service.handleInOrder(request);
       }
 
       @Override
       public byte[] handle(ByteBuffer request) throws IOException {
-        return handler.handle(request);
+        return service.handle(request);
       }
     };
   }

@@ -148,38 +148,6 @@ class PayloadCopiesTest {
     }
   }
 
-  @Test
-  void successorDoesNotSendRelayedUploadAgain() throws Exception {
-    // Only the announced size counts, so no byte of this upload is needed.
-    BlobId largeId = BlobId.of(new byte[32], 1 << 30);
-    try (TestCluster cluster = TestCluster.start(directory, 3, COPY_DELAY)) {
-      Node leader = cluster.commit(TestState.formatCommand("reserve", ID));
-      try (var _ = leader.getPayloads().openUpload(largeId, /* isDirect= */ false);
-          PayloadWriter writer = leader.getPayloads().openUpload(ID, /* isDirect= */ false)) {
-        writer.write(ByteBuffer.wrap(CONTENT));
-        writer.finish();
-        writer.awaitMajority();
-        for (Node node : cluster.getOthers(leader)) {
-          waitUntil(
-              () ->
-                  node.getUploadFile(ID).toFile().length() == CONTENT.length
-                      || node.getPayloads().contains(ID));
-        }
-      }
-      leader.stop();
-      Node successor = cluster.awaitLeader(leader);
-      Node follower = cluster.getOthers(leader, successor).getFirst();
-      long initialByteCount = successor.links.get(follower.id).getForwardedByteCount();
-      cluster.commit(USE_COMMAND, ID);
-
-      assertThat(successor.links.get(follower.id).getForwardedByteCount() - initialByteCount)
-          .isLessThan(200_000);
-      for (Node node : List.of(successor, follower)) {
-        assertThat(node.getPayloadFile(ID)).hasBinaryContent(CONTENT);
-      }
-    }
-  }
-
   /** In one of the two cases, the silent follower is the push's first target. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})

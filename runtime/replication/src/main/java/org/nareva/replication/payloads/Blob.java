@@ -303,12 +303,6 @@ final class Blob {
     return true;
   }
 
-  /** Frees the memory and the descriptor of a prefix whose payload is durable on a majority. */
-  synchronized void suspendPrefix() throws IOException {
-    parity = null;
-    closeAppendChannel();
-  }
-
   private synchronized void closeAppendChannel() throws IOException {
     FileChannel channel = appendChannel;
     appendChannel = null;

@@ -108,10 +108,6 @@ public final class PayloadBacklog {
     return usage;
   }
 
-  public boolean isUsedByState(BlobId id) {
-    return refreshUsage().inUse().contains(id);
-  }
-
   private synchronized boolean hasRoomFor(BlobId id) {
     return usage.inUse().contains(id) || missing.size() < usage.inUse().size() + BATCH_SIZE;
   }

@@ -286,7 +286,6 @@ public final class PayloadMaintenance {
       try (BlobStore.Pin pin = store.acquirePin(id)) {
         if (!pin.getBlob().verify(rehash)) {
           backlog.addDamaged(id);
-          pin.getBlob().suspendPrefix(); // A relay ends at the acceptance.
         }
       }
     }

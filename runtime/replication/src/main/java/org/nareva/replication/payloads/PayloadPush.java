@@ -18,7 +18,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.CopySource;
@@ -60,9 +59,6 @@ final class PayloadPush {
   private final boolean expectsDirectCopies;
   private final long createdNanos = System.nanoTime();
   private final Map<PeerClient, Long> lastPushNanos = new ConcurrentHashMap<>();
-
-  /** Selects the replica to which a target relays the payload, or returns an empty id. */
-  volatile Function<PeerClient, String> relaySelector = _ -> "";
 
   // Guarded by this object's monitor.
   private final Map<PeerClient, Long> storedLengths = new HashMap<>();
@@ -273,7 +269,6 @@ final class PayloadPush {
             offset,
             (int) (end - offset),
             gapTimeout,
-            relaySelector.apply(peer),
             lastPushNanos.getOrDefault(peer, createdNanos));
     lastPushNanos.put(peer, System.nanoTime());
     return reply.thenApply(status -> recordStatus(peer, status, end));

@@ -1,7 +1,5 @@
 package org.nareva.replication.payloads;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
 import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -21,9 +19,9 @@ import org.nareva.replication.peers.PeerNetwork;
 import org.nareva.storage.BlobId;
 
 /**
- * Both ends of the payload calls. Each request starts with a payload id and an offset. A push or a
- * relay continues with a gap timeout, whether the file is recyclable, the id of the replica to
- * relay it to, the origin and the data. As a handler, this class answers pushes.
+ * Both ends of the payload calls. Each request starts with a payload id and an offset. A push
+ * continues with a gap timeout, whether the file is recyclable, the origin and the data. As a
+ * handler, this class answers pushes.
  */
 public final class PayloadService implements PeerNetwork.Handler {
   /** A power of two, so that the page cache stores a chunk in one large page. */
@@ -56,7 +54,6 @@ public final class PayloadService implements PeerNetwork.Handler {
       long offset,
       Duration gapTimeout,
       boolean isRecyclable,
-      String relayId,
       Origin origin,
       ByteBuffer data) {
     static Push decode(ByteBuffer request) {
@@ -65,15 +62,8 @@ public final class PayloadService implements PeerNetwork.Handler {
           request.getLong(),
           Duration.ofNanos(request.getLong()),
           request.get() != 0,
-          readString(request),
           Origin.read(request),
           request);
-    }
-
-    private static String readString(ByteBuffer request) {
-      byte[] bytes = new byte[request.getShort()];
-      request.get(bytes);
-      return new String(bytes, UTF_8);
     }
 
     long appendTo(Blob blob) throws IOException {
@@ -87,14 +77,14 @@ public final class PayloadService implements PeerNetwork.Handler {
   }
 
   private final BlobStore store;
-  private final PayloadRelay relay;
 
-  /** Each wait holds one of the server's 256 handler threads, which Raft needs too. */
-  private final Semaphore waitPermits = new Semaphore(160);
+  /**
+   * One for each upload. A wait holds one of the server's handler threads, which Raft needs too.
+   */
+  private final Semaphore waitPermits = new Semaphore(400);
 
-  public PayloadService(BlobStore store, PayloadRelay relay) {
+  public PayloadService(BlobStore store) {
     this.store = store;
-    this.relay = relay;
   }
 
   static CompletableFuture<PayloadStatus> requestStatus(PeerClient peer, BlobId id) {
@@ -137,7 +127,6 @@ public final class PayloadService implements PeerNetwork.Handler {
    * Sends {@code size} local bytes from {@code offset}. The last chunk is fsynced.
    *
    * @param gapTimeout how long the peer waits for the bytes before {@code offset}
-   * @param relayId the replica to which the peer relays the payload, or empty
    * @param previousPushNanos when this payload's previous chunk was sent
    */
   static CompletableFuture<PayloadStatus> pushChunk(
@@ -146,38 +135,16 @@ public final class PayloadService implements PeerNetwork.Handler {
       long offset,
       int size,
       Duration gapTimeout,
-      String relayId,
       long previousPushNanos)
       throws IOException {
-    byte[] header = createPushHeader(blob, offset, gapTimeout, relayId);
+    ByteBuffer header = ByteBuffer.allocate(HEADER_SIZE + Long.BYTES + 1);
+    header.put(createHeader(blob.getId(), offset)).putLong(gapTimeout.toNanos());
+    header.put((byte) (blob.isRecyclable ? 1 : 0));
     return peer.startBulkCall(
             PeerMethod.PUSH_PAYLOAD,
             previousPushNanos,
-            () -> createPushRequest(header, blob, offset, size))
+            () -> createPushRequest(header.array(), blob, offset, size))
         .thenApply(PayloadStatus::decode);
-  }
-
-  /** As {@link #pushChunk}, but the peer fsyncs nothing. */
-  static CompletableFuture<PayloadStatus> relayChunk(
-      PeerClient peer, Blob blob, long offset, int size) throws IOException {
-    byte[] header = createPushHeader(blob, offset, Duration.ZERO, "");
-    return peer.startBulkCall(
-            PeerMethod.RELAY_PAYLOAD,
-            System.nanoTime(),
-            () -> createPushRequest(header, blob, offset, size))
-        .thenApply(PayloadStatus::decode);
-  }
-
-  private static byte[] createPushHeader(
-      Blob blob, long offset, Duration gapTimeout, String relayId) {
-    byte[] relayIdBytes = relayId.getBytes(UTF_8);
-    return ByteBuffer.allocate(HEADER_SIZE + Long.BYTES + 1 + Short.BYTES + relayIdBytes.length)
-        .put(createHeader(blob.getId(), offset))
-        .putLong(gapTimeout.toNanos())
-        .put((byte) (blob.isRecyclable ? 1 : 0))
-        .putShort((short) relayIdBytes.length)
-        .put(relayIdBytes)
-        .array();
   }
 
   /** Reads the file straight into the buffer that TLS encrypts. */
@@ -200,25 +167,6 @@ public final class PayloadService implements PeerNetwork.Handler {
   @Override
   public byte @Nullable [] handleInOrder(ByteBuffer request) throws IOException {
     Push push = Push.decode(request);
-    if (!push.relayId.isEmpty()) {
-      relay.startRelay(push.id, push.relayId);
-    }
-    return appendInOrder(push);
-  }
-
-  /** As {@link #handleInOrder}, for a relayed chunk. */
-  public byte @Nullable [] handleRelayInOrder(ByteBuffer request) throws IOException {
-    return appendInOrder(Push.decode(request));
-  }
-
-  public byte[] handleRelay(ByteBuffer request) throws IOException {
-    Push push = Push.decode(request);
-    try (BlobStore.Pin pin = store.acquirePin(push.id)) {
-      return new PayloadStatus(push.appendTo(pin.getBlob()), false).encode();
-    }
-  }
-
-  private byte @Nullable [] appendInOrder(Push push) throws IOException {
     try (BlobStore.Pin pin = store.acquirePin(push.id)) {
       if (push.getEnd() >= push.id.size()
           || !pin.getBlob().isContinuedBy(push.offset, push.origin)) {

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.replication.CopySource;
 import org.nareva.replication.CorruptPayloadException;
 import org.nareva.replication.Futures;
-import org.nareva.replication.GroupConfig;
 import org.nareva.replication.PayloadWriter;
 import org.nareva.replication.Payloads;
 import org.nareva.replication.Voters;
@@ -39,9 +38,6 @@ import org.slf4j.LoggerFactory;
 public final class ReplicatedPayloads implements Payloads {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedPayloads.class);
   private static final long SLOW_STEP_MILLIS = 500;
-
-  /** A successor sends less again in about a second, which is not worth a third copy's CPU time. */
-  private static final long MIN_RELAYED_TOTAL_SIZE = 256 << 20;
 
   /** A follower may delete its copy in another leader's term, so no push outlasts its own. */
   private record PushKey(BlobId id, long term) {}
@@ -91,33 +87,8 @@ public final class ReplicatedPayloads implements Payloads {
   public PayloadWriter openUpload(BlobId id, boolean isDirect) throws IOException {
     try (BlobStore.Pin pin = store.acquirePin(id)) {
       pin.getBlob().isRecyclable = true;
-      Upload upload = startWriter(id, isDirect);
-      enableRelays();
-      return upload;
+      return startWriter(id, isDirect);
     }
-  }
-
-  /** Enables the {@link PayloadRelay} of the open uploads, if they are large enough together. */
-  private void enableRelays() {
-    List<Upload> relayable =
-        uploads.values().stream().filter(each -> each.blob.isRecyclable && !each.isDirect).toList();
-    if (relayable.stream().mapToLong(each -> each.blob.getId().size()).sum()
-        >= MIN_RELAYED_TOTAL_SIZE) {
-      relayable.forEach(each -> each.push.relaySelector = this::selectRelayId);
-    }
-  }
-
-  /** One further copy suffices, since a successor replaces only the leader's. */
-  private String selectRelayId(PeerClient target) {
-    List<PeerClient> current = targets.selectTargets();
-    return voters.get().getPeerIds().stream()
-        .sorted(GroupConfig.SUCCESSOR_ORDER.reversed())
-        .map(network::getPeer)
-        .filter(
-            peer -> current.indexOf(target) == 0 && !current.contains(peer) && peer.isResponsive())
-        .map(PeerClient::getId)
-        .findFirst()
-        .orElse("");
   }
 
   private Upload startWriter(BlobId id, boolean isDirect) throws IOException {

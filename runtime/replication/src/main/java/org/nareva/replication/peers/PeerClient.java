@@ -54,7 +54,7 @@ public final class PeerClient {
   }
 
   /** Returns whether the peer has answered a control call within the last 2 s. */
-  public boolean isResponsive() {
+  boolean isResponsive() {
     return System.nanoTime() - control.getLastReplyNanos() < RESPONSIVE_NANOS;
   }
 

@@ -44,7 +44,7 @@ final class PeerServer {
   static final int MAX_PENDING_HANDSHAKES = 32;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerServer.class);
-  private static final int MAX_HANDLER_THREADS = 256;
+  private static final int MAX_HANDLER_THREADS = 512;
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
