@@ -25,7 +25,7 @@ A leader stores 100 to 150 MB/s on that core, at 43 to 48 ms for a contribution.
 The runs of 500 sites are not a clean pair. The first had a profiler, and lost 6 s of its second round to one site's backoff. The second had the running sum, and a prototype of the rule in the upload slots.
 In both, the seal came up to 6 s after the last receipt: a dropout had announced a heartbeat interval of up to 8 s. That led to the last row.
 
-**Not all sites at once.** They would all finish together, so a failover would repeat the verification of the whole region, and all fsyncs would come last. This is reasoned, not measured.
+**Not all sites at once.** They would all finish together, so a failover would repeat the verification of the whole region, and all fsyncs would come last. In the one run below, that round took 29.5 s.
 
 ## A relay to the third replica: removed
 
@@ -40,6 +40,12 @@ It lost on three hosts of 4 cores, where the network costs CPU time for each byt
 | Direct copies, the running sum, the prototype of the last 400, and the relay | 25.6 | 21.7 | 171 | 1.67 |
 | **The same without the relay** | 24.8 | 18.7 | 142 | 1.69 |
 | With the relay, and copies for sites that are only as fast as their share | 22.0 | 20.5 | 150 | 1.71 |
+| No relay, those eager copies, and a young generation of 40 MiB | 32.0 | 22.2 | 173 | 1.49 |
+| No relay, and all 500 sites at once | 24.8 | 29.5 | 205 | 1.90 |
+| No relay and no direct copies | 22.8 | 34.2 | 200 | 1.33 |
+
+The last three ran later, when the hosts were noisier. In all runs the hypervisor took 4 to 25% of the first host's busy time, so differences of a few seconds prove little.
+The last run's second round also had two leadership transfers, so it does not isolate the direct copies.
 
 With the relay, 133 sites and a kill took 8.1 and 8.4 s, against 8.7 and 8.8 s on other hosts, which does not isolate a gain. It cannot run without the store's internals, so `experiments` has only its nearest design, `THREE_COPIES`.
 
