@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * The JVM options that keep the optimizing compiler, C2, from code for which it costs more than it
  * saves. No list can omit one of Nareva's loops: regions and key holders select methods by their
- * counters alone, and the other roles exclude only code that runs once for a message.
+ * counters alone, and the other roles exclude only libraries and generated code.
  * journal/performance/regional-cost.md has the gains.
  *
  * <p>A method over its node limit stays with C1; unlike a compiler directive, that needs no file.
@@ -28,9 +28,6 @@ final class CompilerOptions {
   /** A loop over a payload reaches these within milliseconds, and a message's code after hours. */
   private static final List<String> LATE_C2_OPTIONS =
       List.of(
-          // Each notification of the JVM's policy matches the method against every pattern.
-          "-XX:Tier3InvokeNotifyFreqLog=14",
-          "-XX:Tier3BackedgeNotifyFreqLog=16",
           "-XX:Tier4InvocationThreshold=1000000",
           "-XX:Tier4MinInvocationThreshold=20",
           "-XX:Tier4CompileThreshold=1000000",
@@ -61,14 +58,6 @@ final class CompilerOptions {
           "org/bouncycastle/crypto/digests/KeccakDigest",
           "org/bouncycastle/crypto/kems/mlkem/Ntt",
           "org/bouncycastle/math/ec/rfc7748/X25519Field");
-
-  /** Nareva's packages without a loop over vectors or records. */
-  private static final List<String> SITE_C1_CLASSES =
-      List.of(
-          "org/nareva/client/*",
-          "org/nareva/config/*",
-          "org/nareva/site/ledger/*",
-          "org/nareva/transport/*");
 
   /** C2 takes up to a second to compile a caller with the libraries behind one of these. */
   private static final List<String> SITE_LIBRARY_METHODS =
@@ -168,7 +157,6 @@ final class CompilerOptions {
     SITE_C2_CLASSES.forEach(
         pattern -> options.add(createNodeLimit(pattern, DEFAULT_C2_NODE_LIMIT)));
     GENERATED_CLASSES.forEach(pattern -> options.add(createNodeLimit(pattern, 1)));
-    SITE_C1_CLASSES.forEach(pattern -> options.add(createNodeLimit(pattern, 1)));
     SITE_LIBRARY_METHODS.forEach(method -> options.add("-XX:CompileCommand=dontinline," + method));
     options.addAll(createLoopOptions());
     return options;
