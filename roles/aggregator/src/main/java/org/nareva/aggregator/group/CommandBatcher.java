@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.BatchResult;
@@ -33,15 +32,14 @@ final class CommandBatcher {
   private final Proposer proposer;
   private final GroupCommit<Proposal, ByteString> commits;
 
-  CommandBatcher(Proposer proposer, Duration maxDelay, Supplier<Duration> minInterval) {
+  CommandBatcher(Proposer proposer, Duration maxDelay) {
     this.proposer = proposer;
     commits =
         new GroupCommit<>(
             this::commitBatch,
             proposal -> proposal.command().getSerializedSize(),
             FULL_BATCH_SIZE,
-            maxDelay,
-            minInterval);
+            maxDelay);
   }
 
   /** Returns the result of {@code command} alone. A failed proposal fails its whole batch. */

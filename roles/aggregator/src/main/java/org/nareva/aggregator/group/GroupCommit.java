@@ -11,7 +11,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Reason;
@@ -35,7 +34,7 @@ public final class GroupCommit<T, R> {
    * Half of a wide-area round trip. journal/performance/control-path.md has the cost of waiting
    * longer.
    */
-  public static final Duration MAX_DELAY = Duration.ofMillis(20);
+  static final Duration MAX_DELAY = Duration.ofMillis(20);
 
   static final int MAX_IN_FLIGHT_COUNT = 4;
 
@@ -48,7 +47,6 @@ public final class GroupCommit<T, R> {
   private final ToIntFunction<T> weigher;
   private final int fullWeight;
   private final Duration maxDelay;
-  private final Supplier<Duration> minInterval;
   private final Queue<Submission<T, R>> queue = new ArrayDeque<>();
   private final Map<T, CompletableFuture<R>> pendingResults = new ConcurrentHashMap<>();
   private final Semaphore flightPermits = new Semaphore(MAX_IN_FLIGHT_COUNT);
@@ -62,17 +60,6 @@ public final class GroupCommit<T, R> {
   /** Below the limit in flight, the next batch is sent after at most {@code maxDelay}. */
   public GroupCommit(
       Sender<T, R> sender, ToIntFunction<T> weigher, int fullWeight, Duration maxDelay) {
-    this(sender, weigher, fullWeight, maxDelay, () -> Duration.ZERO);
-  }
-
-  /** After a batch that is not full, the next starts no earlier than {@code minInterval} later. */
-  public GroupCommit(
-      Sender<T, R> sender,
-      ToIntFunction<T> weigher,
-      int fullWeight,
-      Duration maxDelay,
-      Supplier<Duration> minInterval) {
-    this.minInterval = minInterval;
     this.maxDelay = maxDelay;
     this.sender = sender;
     this.weigher = weigher;
@@ -107,18 +94,9 @@ public final class GroupCommit<T, R> {
         flightPermits.release();
         return;
       }
-      long startNanos = System.nanoTime();
       Uninterruptibles.joinUninterruptibly(
           Thread.startVirtualThread(() -> sendBatch(batch)), maxDelay);
-      Duration pause = minInterval.get().minusNanos(System.nanoTime() - startNanos);
-      if (pause.isPositive() && !isFull(batch)) {
-        Uninterruptibles.sleepUninterruptibly(pause);
-      }
     }
-  }
-
-  private boolean isFull(List<Submission<T, R>> batch) {
-    return batch.stream().map(Submission::item).mapToInt(weigher).sum() >= fullWeight;
   }
 
   private void sendBatch(List<Submission<T, R>> batch) {

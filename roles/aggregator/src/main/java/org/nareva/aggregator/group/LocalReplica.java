@@ -71,9 +71,6 @@ public final class LocalReplica implements AutoCloseable {
   /** The last term in which this replica, as the leader, finished a check of the group's disks. */
   public volatile long diskCheckTerm;
 
-  /** A regional leader's minimum time between two batches of its children's commands. */
-  public volatile Duration commitInterval = Duration.ZERO;
-
   /** The national leader sets it, and its followers inherit it from the heartbeats. */
   public volatile RecoveryGrace recoveryGrace =
       new RecoveryGrace(System.nanoTime() - Duration.ofDays(3650).toNanos());
@@ -109,7 +106,7 @@ public final class LocalReplica implements AutoCloseable {
     group = ReplicaGroup.start(GroupConfigs.create(config), applied);
     started.set(Optional.of(group));
     work = group.getHealthProbes().work;
-    batcher = new CommandBatcher(group::propose, GroupCommit.MAX_DELAY, () -> commitInterval);
+    batcher = new CommandBatcher(group::propose, GroupCommit.MAX_DELAY);
     recovery = new RecoveryStatus(tier, group, applied);
   }
 

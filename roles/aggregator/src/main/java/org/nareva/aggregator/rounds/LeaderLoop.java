@@ -7,7 +7,6 @@ import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
 import org.nareva.aggregator.state.Action;
-import org.nareva.aggregator.state.BatchPacing;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.PolicyClock;
 
@@ -86,11 +85,7 @@ public final class LeaderLoop implements AutoCloseable {
         }
         Duration timeout = clock.getTimeToDeadline();
         long evaluationNanos = System.nanoTime() - clock.getNowNanos();
-        long intervalNanos = BatchPacing.computeEvaluationIntervalNanos(replica.commitInterval);
-        TimeUnit.NANOSECONDS.sleep(
-            Math.max(
-                Math.min(PAUSE_FACTOR * evaluationNanos, MAX_PAUSE_NANOS),
-                Math.min(intervalNanos, timeout.toNanos()) - evaluationNanos));
+        TimeUnit.NANOSECONDS.sleep(Math.min(PAUSE_FACTOR * evaluationNanos, MAX_PAUSE_NANOS));
         change.await(timeout.minusNanos(System.nanoTime() - clock.getNowNanos()));
         Duration stall = Duration.ofNanos(System.nanoTime() - clock.getNowNanos()).minus(timeout);
         if (stall.compareTo(STALL_THRESHOLD) > 0) {

@@ -20,8 +20,6 @@ import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
 import org.nareva.aggregator.spend.HeaderForwarder;
 import org.nareva.aggregator.state.Action;
-import org.nareva.aggregator.state.Assignments;
-import org.nareva.aggregator.state.BatchPacing;
 import org.nareva.aggregator.state.HeartbeatPacing;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.LostReceipts;
@@ -124,9 +122,7 @@ public class RegionalRounds implements RoundRole {
             replica.isAdopted() ? List.of(Delegation.createInterceptor(regionId)) : List.of());
     subscription = new RoundSubscription(replica.config, national, () -> {});
 
-    headers =
-        new HeaderForwarder(
-            batch -> national.recordHeaders(batch, SPEND_TIMEOUT), () -> replica.commitInterval);
+    headers = new HeaderForwarder(batch -> national.recordHeaders(batch, SPEND_TIMEOUT));
 
     receipts = new ReceiptForwarder(national, replica.group.getWatermarks());
     grants = new GrantHandler(replica, children, () -> subscription, () -> liveness);
@@ -279,7 +275,6 @@ public class RegionalRounds implements RoundRole {
   @Override
   public void setLeading(boolean leading) {
     subscription.close();
-    replica.commitInterval = Duration.ZERO;
     if (leading) {
       openingFailureCount.set(0);
       grants.startTerm();
@@ -294,13 +289,6 @@ public class RegionalRounds implements RoundRole {
       AppliedState.TimedState timed, long activeSinceNanos, Liveness liveness, PolicyClock clock) {
     Round round = timed.state().getRound();
     this.liveness = liveness;
-    // The commands of all hosted regions share their batches.
-    replica.commitInterval =
-        Assignments.listHostedRounds(timed.state()).stream().filter(Rounds::isInProgress).count()
-                > 1
-            ? Duration.ZERO
-            : BatchPacing.computeCommitInterval(
-                round, liveness, clock.getNowNanos() - timed.openedAtNanos());
     RegionalPolicy.Inputs inputs = getInputs();
     ChildReport.Builder counts = RegionalPolicy.createReport(round, inputs).toBuilder();
     grants

@@ -1,10 +1,8 @@
 package org.nareva.aggregator.spend;
 
-import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.GroupCommit;
 import org.nareva.protocol.RefusedException;
@@ -25,22 +23,18 @@ public final class HeaderForwarder {
 
   private final Sender sender;
 
-  private final Supplier<Duration> minInterval;
   private long round;
   private @Nullable GroupCommit<Offer, HeaderBatchReply> commits;
 
-  public HeaderForwarder(Sender sender, Supplier<Duration> minInterval) {
+  public HeaderForwarder(Sender sender) {
     this.sender = sender;
-    this.minInterval = minInterval;
   }
 
   /** Completes once the offer's header is recorded, or else with a {@link RefusedException}. */
   public CompletableFuture<?> forwardHeader(Offer offer) {
     if (commits == null || round != offer.getRound()) {
       round = offer.getRound();
-      commits =
-          new GroupCommit<>(
-              this::sendOffers, _ -> 1, MAX_BATCH_SIZE, GroupCommit.MAX_DELAY, minInterval);
+      commits = new GroupCommit<>(this::sendOffers, _ -> 1, MAX_BATCH_SIZE);
     }
     return commits
         .submit(offer)

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Set;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
-import org.nareva.aggregator.state.BatchPacing;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Round;
@@ -39,7 +38,6 @@ public final class ShareForwarder {
   /** Runs until the region's round ends, or the national tier refuses a batch. */
   public void run() throws IOException, InterruptedException {
     Set<String> forwardedIds = new HashSet<>();
-    long forwardedNanos = System.nanoTime();
     try {
       while (true) {
         Signal.Subscription stateChange = replica.applied.stateChanged.subscribe();
@@ -51,13 +49,6 @@ public final class ShareForwarder {
           stateChange.await(replica.getSchedule().deadline());
           continue;
         }
-        Duration waitTime = Duration.ofNanos(System.nanoTime() - forwardedNanos);
-        if (sites.size() < MAX_BATCH_SIZE
-            && waitTime.compareTo(BatchPacing.computeShareInterval(round)) < 0) {
-          phaseChange.await(INTERVAL);
-          continue;
-        }
-        forwardedNanos = System.nanoTime();
         national.forwardShares(createBatch(sites, replica.getSpec(round.getSpec())));
         sites.forEach(site -> forwardedIds.add(site.getId()));
         if (sites.size() < MAX_BATCH_SIZE) {

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.nareva.aggregator.state.Commands;
@@ -33,8 +32,7 @@ class CommandBatcherTest {
   private final BlockingQueue<LogEntry> entries = new LinkedBlockingQueue<>();
   private final AppliedState state =
       new AppliedState(Tier.REGIONAL, Path.of("unused"), _ -> {}, () -> true);
-  private CommandBatcher batcher =
-      new CommandBatcher(this::appendEntry, Duration.ofDays(1), () -> Duration.ZERO);
+  private CommandBatcher batcher = new CommandBatcher(this::appendEntry, Duration.ofDays(1));
 
   @Test
   void commandsBehindACommitShareOneEntryAndGetTheirOwnResults() throws Exception {
@@ -66,7 +64,7 @@ class CommandBatcherTest {
 
   @Test
   void commandBehindASlowCommitIsPipelined() throws Exception {
-    batcher = new CommandBatcher(this::appendEntry, GroupCommit.MAX_DELAY, () -> Duration.ZERO);
+    batcher = new CommandBatcher(this::appendEntry, GroupCommit.MAX_DELAY);
     var slow = batcher.propose(createCommand(1), List.of());
     entries.take();
     var next = batcher.propose(VALID, List.of());
@@ -75,45 +73,6 @@ class CommandBatcherTest {
 
     assertThat(next.get()).isEmpty();
     assertThat(slow).isNotDone();
-  }
-
-  @Test
-  void commandsWithinTheMinimumIntervalShareOneEntry() throws Exception {
-    var intervalRequested = new Semaphore(0);
-    var commandsProposed = new Semaphore(0);
-    Duration minInterval = Duration.ofMillis(200);
-    batcher =
-        new CommandBatcher(
-            this::appendEntry,
-            Duration.ofDays(1),
-            () -> {
-              intervalRequested.release();
-              commandsProposed.acquireUninterruptibly();
-              return minInterval;
-            });
-    long startNanos = System.nanoTime();
-    var _ = batcher.propose(createCommand(1), List.of());
-    applyEntry(entries.take());
-    intervalRequested.acquire();
-    var _ = batcher.propose(createCommand(2), List.of());
-    var _ = batcher.propose(createCommand(3), List.of());
-    commandsProposed.release();
-
-    assertThat(Command.parseFrom(entries.take().command()).getBatchCount()).isEqualTo(2);
-    assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(minInterval.toNanos());
-  }
-
-  @Test
-  void commandAfterAFullBatchIgnoresTheMinimumInterval() throws Exception {
-    batcher = new CommandBatcher(this::appendEntry, Duration.ofDays(1), () -> Duration.ofDays(1));
-    ByteString largeSpec = ByteString.copyFrom(new byte[CommandBatcher.FULL_BATCH_SIZE]);
-    var _ = batcher.propose(Commands.createSpec(7, largeSpec), List.of());
-    var next = batcher.propose(VALID, List.of());
-
-    applyEntry(entries.take());
-    applyEntry(entries.take());
-
-    assertThat(next.get()).isEmpty();
   }
 
   @Test
@@ -156,7 +115,7 @@ class CommandBatcherTest {
 
   @Test
   void commandsBehindSlowCommitsAreBoundedAndBatched() throws Exception {
-    batcher = new CommandBatcher(this::appendEntry, Duration.ofMillis(1), () -> Duration.ZERO);
+    batcher = new CommandBatcher(this::appendEntry, Duration.ofMillis(1));
     List<LogEntry> inFlight = new ArrayList<>();
     for (int index = 0; index < GroupCommit.MAX_PENDING_COUNT; index++) {
       assertThat(batcher.propose(createCommand(index + 1), List.of())).isNotDone();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import com.google.protobuf.ByteString;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -30,8 +29,7 @@ class HeaderForwarderTest {
               batches.add(batch);
               replyAllowed.await();
               return HeaderBatchReply.newBuilder().addStaleHeaders(stale.getHeaders(0)).build();
-            },
-            () -> Duration.ZERO);
+            });
 
     CompletableFuture<?> firstResult = forwarder.forwardHeader(createOffer(1, "first"));
     CompletableFuture<?> secondResult = forwarder.forwardHeader(createOffer(2, "second"));
@@ -54,8 +52,7 @@ class HeaderForwarderTest {
         new HeaderForwarder(
             _ -> {
               throw new IllegalStateException("timeout");
-            },
-            () -> Duration.ZERO);
+            });
 
     assertRefused(forwarder.forwardHeader(createOffer(1, "first")), Reason.BUSY);
   }
