@@ -18,34 +18,35 @@ final class CpuComparison {
   /** The first sample only raises a suspicion: an idle cgroup has an unused quota to spend. */
   private static final int CONFIRMING_SAMPLE_COUNT = 3;
 
-  private static final double MIN_RATIO = 1.7;
+  private static final double MIN_RATIO = 2.25;
+
+  /** A healthy leader's traffic can take over half of its host's CPU time outside its process. */
+  private static final double MIN_UPLOADING_RATIO = 2.75;
 
   /** Replicas that all wait for cores differ by chance. */
   private static final double MIN_CONTENDED_RATIO = 4;
 
-  // The fraction of the required ratio that each single sample must reach. During uploads, no quota
-  // is unused, and further samples would delay a healthy leader.
+  /** The fraction of the required ratio that each single sample must reach. */
   private static final double SUSPICION_FACTOR = 0.75;
-  private static final double UPLOADING_SUSPICION_FACTOR = 0.9;
 
   /** The sites' links take at least this long for the uploads, whatever the leader's speed. */
   private static final double MIN_UPLOAD_SECONDS = 2;
 
   private static final double TRANSFER_SECONDS = 1;
 
+  /** The part of its capacity that a successor keeps under the load that the leader has now. */
+  private static final double SUCCESSOR_SHARE = 0.6;
+
   /** A leader whose uploads use less of its capacity is waiting for its links or its sites. */
   private static final double MIN_UTILIZATION = 0.125;
 
   private final CpuSchedule.Check check;
-  private final double suspicionFactor;
   private final String leaderId;
   private final Set<String> previousSlowIds;
   private final List<Map<String, CpuReport>> samples = new ArrayList<>();
 
   CpuComparison(CpuSchedule.Check check, String leaderId, Set<String> previousSlowIds) {
     this.check = check;
-    suspicionFactor =
-        check.stage() == Stage.UPLOADING ? UPLOADING_SUSPICION_FACTOR : SUSPICION_FACTOR;
     this.leaderId = leaderId;
     this.previousSlowIds = previousSlowIds;
   }
@@ -65,7 +66,7 @@ final class CpuComparison {
             .anyMatch(
                 id ->
                     previousSlowIds.contains(id)
-                        ? id.equals(leaderId) || !isSuspect(id, samples)
+                        ? id.equals(leaderId) || (canClear() && !isSuspect(id, samples))
                         : isSuspect(id, samples));
   }
 
@@ -83,7 +84,8 @@ final class CpuComparison {
     for (String id : ids) {
       if (listRivals(id, ids).anyMatch(other -> isMuchFaster(other, id, 1))) {
         slowIds.add(id);
-      } else if (getConfirmingSamples().stream().noneMatch(each -> isSuspect(id, List.of(each)))) {
+      } else if (canClear()
+          && getConfirmingSamples().stream().noneMatch(each -> isSuspect(id, List.of(each)))) {
         slowIds.remove(id);
       }
     }
@@ -120,8 +122,10 @@ final class CpuComparison {
   }
 
   private boolean isWorthTransfer(double ownCapacity, double peerCapacity) {
+    double share = check.stage() == Stage.UPLOADING ? SUCCESSOR_SHARE : 1;
     // A successor verifies and adds what has arrived, which is about half of the work.
-    double peerSeconds = (check.remainingSize() + check.receivedSize() / 2.0) / peerCapacity;
+    double peerSeconds =
+        (check.remainingSize() + check.receivedSize() / 2.0) / (share * peerCapacity);
     return check.remainingSize() / ownCapacity
         > TRANSFER_SECONDS + Math.max(MIN_UPLOAD_SECONDS, peerSeconds);
   }
@@ -141,7 +145,7 @@ final class CpuComparison {
     List<Map<String, CpuReport>> confirming = getConfirmingSamples();
     double ratio =
         confirming.stream()
-                .mapToDouble(sample -> getRequiredRatio(getReport(sample, id)))
+                .mapToDouble(sample -> getRequiredRatio(getReport(sample, id), otherId))
                 .sorted()
                 .toArray()[CONFIRMING_SAMPLE_COUNT / 2]
             / loadFactor;
@@ -150,7 +154,7 @@ final class CpuComparison {
             .allMatch(
                 sample ->
                     getReport(sample, id).capacity()
-                        >= suspicionFactor * ratio * getReport(sample, otherId).capacity());
+                        >= SUSPICION_FACTOR * ratio * getReport(sample, otherId).capacity());
   }
 
   /**
@@ -162,9 +166,7 @@ final class CpuComparison {
             sample ->
                 sample.containsKey(id)
                     && listRivals(id, sample.keySet())
-                        .anyMatch(
-                            other ->
-                                mayBeMuchFaster(getReport(sample, other), getReport(sample, id))));
+                        .anyMatch(other -> mayBeMuchFaster(sample, other, id)));
   }
 
   /**
@@ -175,12 +177,25 @@ final class CpuComparison {
     return ids.stream().filter(other -> !other.equals(leaderId) || previousSlowIds.contains(id));
   }
 
-  private boolean mayBeMuchFaster(CpuReport report, CpuReport other) {
-    return report.capacity() >= suspicionFactor * getRequiredRatio(report) * other.capacity();
+  private boolean mayBeMuchFaster(Map<String, CpuReport> sample, String id, String otherId) {
+    CpuReport report = getReport(sample, id);
+    return report.capacity()
+        >= SUSPICION_FACTOR
+            * getRequiredRatio(report, otherId)
+            * getReport(sample, otherId).capacity();
   }
 
-  private static double getRequiredRatio(CpuReport faster) {
-    return faster.isContended() ? MIN_CONTENDED_RATIO : MIN_RATIO;
+  private double getRequiredRatio(CpuReport faster, String slowerId) {
+    if (faster.isContended()) {
+      return MIN_CONTENDED_RATIO;
+    }
+    boolean isLoaded = check.stage() == Stage.UPLOADING && slowerId.equals(leaderId);
+    return isLoaded ? MIN_UPLOADING_RATIO : MIN_RATIO;
+  }
+
+  /** During uploads, a slow follower can look as fast as the loaded leader. */
+  private boolean canClear() {
+    return check.stage() != Stage.UPLOADING;
   }
 
   private boolean isComplete() {

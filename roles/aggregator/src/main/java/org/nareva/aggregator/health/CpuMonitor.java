@@ -58,6 +58,7 @@ final class CpuMonitor implements AutoCloseable {
   // Used by the monitor's thread alone.
   private Map<String, CpuReport> peerReports = Map.of();
   private int peerThreadCount;
+  private double capacityAtPeerReports;
   private long peerReportNanos;
 
   /**
@@ -208,9 +209,14 @@ final class CpuMonitor implements AutoCloseable {
     Map<String, Future<byte[]>> calls =
         Maps.toMap(peerIds, id -> probes.askPeer(id, request, PEER_TIMEOUT));
     CpuReport own = measureCpu(threadCount);
+    // Peers that were slow when they reported would hide that this replica has become slow since.
+    if (calls.isEmpty() && own.capacity() < capacityAtPeerReports / 2 && !peerReports.isEmpty()) {
+      return takeSample(threadCount, List.copyOf(peerReports.keySet()));
+    }
     if (!calls.isEmpty()) {
       peerReports = new HashMap<>();
       peerThreadCount = threadCount;
+      capacityAtPeerReports = own.capacity();
       peerReportNanos = System.nanoTime();
       for (var call : calls.entrySet()) {
         if (Futures.awaitCompletion(call.getValue(), PEER_TIMEOUT)

@@ -32,6 +32,10 @@ class CpuComparisonTest {
     Set<String> slowLinkIds = Set.of();
     List<String> runningIds = IDS;
     double noise = 0.15;
+
+    /** What the uploads' traffic leaves to a leader's process. */
+    double shareUnderLoad = 0.75;
+
     int sampleCount;
 
     Group(int seed) {
@@ -45,7 +49,11 @@ class CpuComparisonTest {
         var comparison = new CpuComparison(check, leaderId, slowIds);
         for (; comparison.needsSample(); sampleCount++) {
           Map<String, CpuReport> sample = new HashMap<>();
-          runningIds.forEach(id -> sample.put(id, createReport(id, getShare.applyAsDouble(id))));
+          for (String id : runningIds) {
+            double loadShare =
+                isLeader(id) && check.stage() == Stage.UPLOADING ? shareUnderLoad : 1;
+            sample.put(id, createReport(id, loadShare * getShare.applyAsDouble(id)));
+          }
           comparison.recordSample(sample);
         }
         slowIds = comparison.findSlowIds();
@@ -115,6 +123,16 @@ class CpuComparisonTest {
       group.runChecks(4, UPLOADING, id -> group.isLeader(id) ? 0.3 : 1);
     }
     assertThat(group.leaderIds).containsExactly("a", "b");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void trafficThatTakesHalfOfTheLeadersHostMovesNothing(int seed) {
+    var group = new Group(seed);
+    group.shareUnderLoad = 0.45;
+    group.runChecks(200, UPLOADING, _ -> 1);
+    assertThat(group.leaderIds).containsExactly("a");
+    assertThat(group.slowIds).isEmpty();
   }
 
   @Test
