@@ -17,6 +17,7 @@ import org.nareva.client.UnavailableException;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
 import org.nareva.documents.Versions;
+import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.DurableFiles;
@@ -56,11 +57,9 @@ public final class ModelDownload {
     long rosterVersion = config.getRoster().getVersion();
     try {
       return downloadWeights(config, number, target, timeout);
-    } catch (UnavailableException e) {
-      // A site that is stopped has not followed its region's renewal.
-      if (config.getSelf().role() == Role.SITE) {
-        new RosterExchange(config, timeout).exchangeAfterFailures();
-      }
+    } catch (UnavailableException | RefusedException e) {
+      // A stopped site has missed its region's renewal, or a roster has replaced a key meanwhile.
+      new RosterExchange(config, timeout).exchangeAfterFailures();
       if (config.getRoster().getVersion() == rosterVersion) {
         throw e;
       }

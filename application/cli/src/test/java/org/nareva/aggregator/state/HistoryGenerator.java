@@ -1,6 +1,7 @@
 package org.nareva.aggregator.state;
 
 import com.google.common.collect.Lists;
+import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -43,6 +44,9 @@ import org.nareva.protocol.v1.Spec;
 import org.nareva.protocol.v1.TaskPosition;
 import org.nareva.protocol.v1.Version;
 import org.nareva.replication.consensus.RaftSettings;
+import org.nareva.storage.DurableFiles;
+import org.nareva.transport.RosterService;
+import org.nareva.transport.RpcServer;
 
 /**
  * Appends versions to a stopped, paused federation whose last round saved one. It commits the
@@ -86,7 +90,12 @@ public final class HistoryGenerator {
       throws Exception {
     var generator = new HistoryGenerator(federation);
     int firstNumber;
-    try (var national = new Group(generator.nationalConfigs)) {
+    try (var _ =
+            startRosterServers(
+                Lists.transform(
+                    generator.operator.getRoster().getKeyHolders(),
+                    holder -> federation.loadNode(holder.id())));
+        var national = new Group(generator.nationalConfigs)) {
       generator.state = national.awaitLeader().readLinearizable();
       firstNumber = Chains.countVersions(generator.state);
       generator.saveVersions(national, roundCount, taskCount);
@@ -94,7 +103,8 @@ public final class HistoryGenerator {
     IntStream.range(firstNumber, Chains.countVersions(generator.state))
         .parallel()
         .forEach(generator::storeSignatures);
-    try (var threads = Executors.newFixedThreadPool(PARALLEL_REGION_COUNT)) {
+    try (var _ = startRosterServers(generator.nationalConfigs);
+        var threads = Executors.newFixedThreadPool(PARALLEL_REGION_COUNT)) {
       List<Callable<String>> copies =
           Lists.transform(
               generator.operator.getRoster().getRegionIds(),
@@ -111,6 +121,16 @@ public final class HistoryGenerator {
         var _ = copy.get();
       }
     }
+  }
+
+  /** A whole group starts only once the tier above has answered with its roster. */
+  private static Closer startRosterServers(List<NodeConfig> configs) throws IOException {
+    Closer servers = Closer.create();
+    for (NodeConfig config : configs) {
+      var service = new RosterService(config.getRosters(), DurableFiles::write, () -> {});
+      servers.register(RpcServer.start(config, List.of(service), List.of())::close);
+    }
+    return servers;
   }
 
   private void saveVersions(Group national, int roundCount, int taskCount) throws Exception {

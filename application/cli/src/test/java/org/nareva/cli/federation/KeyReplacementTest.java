@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -24,6 +25,7 @@ import org.nareva.client.RosterWatcher;
 import org.nareva.config.Member;
 import org.nareva.config.NodeDirectory;
 import org.nareva.config.Role;
+import org.nareva.transport.Callers;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -75,6 +77,38 @@ class KeyReplacementTest {
     // The operator has run no command since its key was replaced.
     runSuccessfully("model", "get", operator, "--timeout=120", "-o", path.resolve("model"));
     awaitTraining();
+  }
+
+  @Test
+  void downloadOutlivesTheReplacementOfTheOperatorsKey() throws Exception {
+    var hasCalled = new CompletableFuture<Boolean>();
+    var isReplaced = new CompletableFuture<Boolean>();
+    federation.callListener =
+        method -> {
+          if (method.equals("GetVersion") && Callers.getCaller().role() == Role.OPERATOR) {
+            hasCalled.complete(true);
+            isReplaced.join();
+          }
+        };
+    List<Path> request = renewKeys(List.of("operator"));
+    var download =
+        CompletableFuture.supplyAsync(
+            () ->
+                runSuccessfully(
+                    "model", "get", operator, "--timeout=120", "-o", path.resolve("held-model")),
+            Thread::startVirtualThread);
+    try {
+      CompletableFuture.anyOf(hasCalled, download).join();
+      consortium.publishRoster("--replace", request);
+      awaitStatus(KeyReplacementTest::isEveryServerCurrent);
+    } finally {
+      federation.callListener = _ -> {};
+      isReplaced.complete(true);
+    }
+
+    download.join();
+    assertThat(hasCalled).isCompleted();
+    assertThat(path.resolve("held-model")).isNotEmptyFile();
   }
 
   @Test
