@@ -65,3 +65,9 @@ Four of these twelve runs of `cli` showed a new race, so others probably remain.
 
 **Open.** `pauseIsConfirmedOnlyOnceItSurvivesARestore` and one case of `onlyTheRootReseeds…` each wait 2 minutes for the deadline of a round without sites, well within their command's timeout.
  In the failure of `FailingWorkTest`, round 1 waited 60 s for its spec. From the code, a region that withdraws after the opening of round 1 is awaited for the whole check-in window.
+
+## Repetition does not find the narrow races
+
+A later submission failed on [a moved site](../enrolment/moved-site-stayed-at-its-former-region.md). Its test then passed 60 times in a row on the same code. The counts of connected sites in the failure's message gave the cause, and a test that holds one call reproduced it at once.
+
+About 6,400 further test executions showed no new race. Some 400 of them had the random delays, and 600 had an agent that slept up to 100 ms at a changing subset of method entries. In the same period, one ordinary run of CI showed another race with a roster's activation. So read a failure's state before repeating its test, and force the suspected order with `InProcessFederation.callListener` or `responseFilter`.
