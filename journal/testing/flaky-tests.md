@@ -17,6 +17,8 @@
 | `revocationIsInForceAtOnceAndCostsNoRound` timed out in a run of `.ci/run` | Its region awaits the revoked site for `site_timeout`, which equalled the test's timeout. Every run took about 122 s, with a margin of about a second. | That case has a `site_timeout` of 20 s. A list of the tests by duration shows such cases. |
 | `RiskCalibrationTest` measured a slope of 1.10 | The slope alternates between about 0.93 and 1.08 by round. Unseeded noise chose the phase and moved it: 0.90 to 1.15 in 16 simulations, against bounds of 0.9 and 1.1. | Its epsilon is 100 times larger, so the deviation is 0.001. The bounds are unchanged. |
 | `SlowLeaderTest` saw only transfers for `UPSTREAM`, with random delays | Probably: at 20 kB/s, a handshake and a call took most of that step's 2 s. It was seen once, and not reproduced. | The national link and the model are 5 times larger. |
+| `allOldDisksThatCannotFetchTheRosterLoseNoEntry` lost its entry once | The three old replicas are a majority of five, so the entry could commit without a new one, and the test then rolled back every copy. Cutting off both new replicas gave that failure in 8 of 8 runs. With the entry on one of them, 8 of 8 passed. | The test waits until a new replica has applied the entry. |
+| None yet: `allOldDisksFromBeforeTheGrowthLoseNoEntry` | The same assumption. Neither test showed it in 20 ordinary repetitions. | The same wait. |
 | None yet | Five classes took a masked release for a paid one, although the grant lies between. | They wait for the ledgers' commits. |
 | None yet | `FaultySiteTest` counted rounds itself, but a round without the suspended site can pass between two views. | It takes the round from the view. |
 | None yet | `RestoreTest` raced with the repair of the files that it had deleted. | Downloads are blocked. |

@@ -220,6 +220,10 @@ class MembershipTest {
       }
       growToFive(cluster);
       var _ = cluster.commit("confirmed");
+      // The old replicas are a majority, so the commit alone puts the entry on no surviving disk.
+      List<Node> added = cluster.nodes.subList(old.size(), cluster.nodes.size());
+      waitUntil(
+          () -> added.stream().anyMatch(node -> node.state.getCommands().contains("confirmed")));
       cluster.nodes.forEach(Node::stop);
       for (Node node : old) {
         node.rollBackDisk();
