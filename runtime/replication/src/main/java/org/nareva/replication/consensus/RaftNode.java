@@ -361,11 +361,11 @@ public final class RaftNode implements AutoCloseable {
     threads.add(Thread.ofPlatform().daemon().name(config.selfId() + "-" + name).start(task));
   }
 
-  /** Returns why the {@link HistoryCheck} keeps this replica out of its group. */
   public Optional<String> findWaitCause() {
     return ready || findLeaderId().isPresent() ? Optional.empty() : prober.findWaitCause();
   }
 
+  /** Returns why the {@link HistoryCheck} keeps this replica out of its group. */
   public Optional<String> findRefusal() {
     return prober.findRefusal();
   }
