@@ -117,7 +117,7 @@ The tables list the key decisions. The other entries in each directory are mostl
 | --- | --- |
 | [Where the time goes](performance/where-the-time-goes.md) in the main job, and what changed it | |
 | [The baseline](performance/baseline.md), [runs on many machines](performance/cluster-runs.md), and [figures of earlier commits](performance/earlier-figures.md) | |
-| [The time of a round](performance/round-time.md), and [one slow machine](performance/slow-machines.md) | |
+| [The time of a round](performance/round-time.md), and [one slow machine](performance/slow-machines.md) | Its rule for steal time: [comparing the replicas' CPU](performance/cpu-comparison.md) |
 | [A site's CPU time](performance/site-cost.md), [its release by segments](performance/site-segments.md), and [many sites in a process](performance/sites-in-one-process.md) | |
 | [Drawing noise and masks ahead](performance/drawing-ahead.md) | [Deriving them after training](privacy/k42-memory-snapshot.md) |
 | [A region's CPU time](performance/regional-cost.md), and [its sum for any model size](performance/regional-sum.md) | |
@@ -126,6 +126,7 @@ The tables list the key decisions. The other entries in each directory are mostl
 | [The disk, and the messages of waiting sites](performance/waiting-sites.md) | |
 | [The national total by segments](performance/national-total.md), and [from the seal to a reader](performance/seal-to-reader.md) | |
 | [300 regions](performance/three-hundred-regions.md), and [national ingress by ranges](performance/national-ingress.md), which was not built | [Combined summaries](performance/combined-summaries.md) |
+| [Congested links](performance/congested-links.md), [comparing the replicas' CPU](performance/cpu-comparison.md), [direct copies](performance/direct-copies.md), [a region's takeover](performance/regional-takeover.md), and [overload](performance/slow-is-not-dead.md) | |
 | [The JIT compiler corrupted the heap](performance/jit-heap-corruption.md) | |
 
 ## [testing/](testing) and [reviews/](reviews)

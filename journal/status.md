@@ -13,13 +13,14 @@ Three model testers of 0.5.0 found 15 further bugs. Twelve are fixed; the three 
 | Bug | Attempt |
 | --- | --- |
 | A renamed export with a second header or a multi-line cell is misread | Both fixes let one patient remove thousands of other patients' rows, and were [undone](records/unattended-misreadings.md). |
-| Old disks from before a growth lose log entries | [Narrowed](replication/rollback-across-a-growth.md) to a restart while the tier above is silent |
-| A reseed after new national keys | [Fixed](recovery/reseed-after-replaced-keys.md), except for revoked keys and those that 0.5.0 replaced |
-| A file that no node has keeps a replica unready | A change of the readiness alone did not help: a running leader never records the loss. |
+| Old disks from before a growth lose log entries | [Narrowed](replication/rollback-across-a-growth.md) to a rollback of the tier above too |
+| Probes understate a fast region, which refuses rounds that 0.5.0 saved | Two changes to the probes [did not help](rounds/upload-admission.md#on-real-hosts-probes-understate-a-fast-region). |
+| `overload.json` in 30 s | [No change shortened round 1.](performance/slow-is-not-dead.md) |
+| A region of 500 in half of the time | A relay to the third replica [lost on real hosts](performance/regional-takeover.md), and was removed. |
 
 ## Do next
 
-1. The busy region's speed, which is untouched.
+1. The understated rate, and testers for the busy region: admission, download turns, direct copies, the CPU comparison and the longer timeouts. None has had one, nor have the fixes for emptied key holders, lost ledgers, lost files and whole-group restarts. Find why a national replica exited under overload.
 2. Tasks that share one sequence of rounds, fixed timeouts, and the causes that `status` names. Each has a case in `EXPECTED_TO_FAIL` of `testing/regression/run_cases.py`, or a row in the known issues.
 3. The coverage of intervals, the hospital unit's oscillation, and `RiskCalibrationTest`'s epsilon.
 4. The required figures of a long history, and a faster national recovery: it fetched 55 files a second, or an estimated 2.7 hours for five years.
@@ -27,6 +28,7 @@ Three model testers of 0.5.0 found 15 further bugs. Twelve are fixed; the three 
 6. The tests that were loosened before 0.5.0, a recorded history in CI, and the promises that 0.5.0 weakened.
 
 Tests that a second reader found weaker: `FileRetentionTest` checks two copies only for the newest 2 versions. `ReaderAccessTest` no longer requires a region that restarts alone to serve tokens, which is the cost of never accepting a revoked one.
+A model that did not write them read the changes to `Shaper`, `SiteObserver`, the history's rule for 403, and the tests of membership, readers, seeding and authorization, and found them as strict. No rule checks the offset of a site's direct copy, and the simulation has no admission. The two scripts in `congestion/` have had no second reader.
 These changed scripts have had no second reader: `site/multiline_cell.py`, `history/faults.py`, `operator/restore_with_servers_down.py`, `tasks/rule_export_declaration.py` and `tasks/upgrade_without_import.py`.
 
 ## What the fixes cost
@@ -38,7 +40,8 @@ These changed scripts have had no second reader: `site/multiline_cell.py`, `hist
 | `derive` of 150,000 FHIR stays, loaded machine | 7.9 to 9.3 s | 8.7 to 10.5 s |
 
 `main.json` on one such machine saved all 5 rounds with all 1,253 eligible sites, in 48.8, 51.0, 55.8, 60.5 and 42.3 s. `bench` exited with 1. The fourth round exceeds that workload's limit of 60 s; the rest of its report was not read, and 0.5.0 was not run beside it.
-`records normalize` is the one new command: it gives Python the import's values.
+`records normalize` is the one new command, and `roster sign --adopt-record` a new option; each serves a fix.
+A group that restarts as a whole now waits for the tier above. A real failure during an overload is found up to 30 s later. A region of 500 uploads up to a third more bytes.
 
 ## Targets that are missed
 
@@ -59,13 +62,15 @@ These changed scripts have had no second reader: `site/multiline_cell.py`, `hist
 ## Checked
 
 - Of the 104 cases of earlier releases, 103 hold and `known/18-power-loss` fails as expected, at `74c5792d`. `site/1` first had to deliver its export by a rename. Thirty case lines of the worst fixed bugs hold with the last product code; the other fixed cases held when their fixes landed.
-- The recorded histories `mixed` and `readers` passed at `74c5792d`, and caught every planted error.
-- **The history `tasks` fails.** Its checker does not know that an evaluation's models now get 403, and reports those files under P1, R2 and R3; only the first reports of each rule were read. It also reports C7: the three sites that had lost their ledgers were left out at the end, because `main`'s share was exhausted for them. That is the known overcharge after a lost ledger. Teach the checker the 403, have that checked, and run it again.
+- At `fb3200db`, the recorded histories `mixed`, `readers`, `standbys` and `grants` passed, with 3 to 6 minutes of faults each. `tasks`, `restores` and `key_holders` passed at `044acbfe`, before most of the work on speed.
+- At `fb3200db`, `every-fault`, `failing-leaders`, `slow-links`, `region-loss`, `leader-recovery` and `slow-and-late-sites` passed.
+- Three races showed in full CI runs. Two were the product's: a [moved site](enrolment/moved-site-stayed-at-its-former-region.md), and a [download during a key replacement](enrolment/download-during-a-key-replacement.md). One was a test's. About 6,400 repeated tests found none of them, so more may remain.
 - A model tester upgraded 278 versions and a query of 0.5.0 on real processes, and the audit passed. CI opens stored federations of formats 1 to 5.
 - `PayloadsTest.entryWhosePayloadIsLostDoesNotStopTheGroup` failed once at a load of 80. It assumed that the first replica has the longest log, and now uses the leader, with the same assertions.
 
 ## Not run
 
+- With the changes to the busy region: 6,100 sites, `main.json` on one machine, `overload.json` on the final code, the regression cases, and a campaign. Most single changes were timed once, on a loaded machine, and the full-size runs alternated twice, not three times.
 - With five years of history: 36 regions, 1,000 rosters, `backup`, `audit`, an emptied national replica and a whole national recovery. 5,000 real rounds, and a round with 2,000 or 5,000 sites. `limits/4` and `limits/5` themselves.
 - The cases of the open bugs, on this code. Most controls. The history scenarios other than those above.
 - The audit of an evaluation that 0.5.0 wrote, and Spark's interval types.

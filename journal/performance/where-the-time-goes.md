@@ -164,3 +164,36 @@ The last were the same four stragglers of the region of 133 in every round. Its 
 | From the sites to two replicas at once | | 3.6 |
 
 On the first set, a region of 500 sends those 2,475 MB. It took 25.4 s, and 29.1 s with a failover. A region of 133 took 7.1 to 7.8 s, 8.7 to 8.8 s with a failover, and 12.1 to 15.5 s when a real-time task took two thirds of each core of its leader, which kept the leadership.
+
+## After it, at `fb3200db`
+
+[Performance](../../docs/performance.md#the-main-job) has the runs, on another 95 hosts. The 15 rounds took 8.0 to 10.2 s, or 1.1 to 1.4 times the limit. 0.5.0 was as fast on these hosts, or up to 0.5 s a round faster, with 11% less regional CPU time.
+The gain is in the bad case: with a starved leader, 9.0 to 9.3 s instead of 11.0 to 12.9. The leadership moved just after each opening.
+
+| Phase, s from the opening, rounds 1 to 3 of 15 | Half | 90% | Last |
+| --- | --- | --- | --- |
+| Sites have masked and paid | 0.9, 0.7, 0.7 | 1.1, 1.0, 1.0 | 2.3, 1.5, 2.1 |
+| Sites have reserved | 1.6, 1.3, 1.3 | 1.8, 1.5, 1.4 | 3.6, 2.3, 2.5 |
+| Sites have receipts | 4.1, 3.2, 3.3 | 5.5, 5.5, 5.5 | 7.6, 8.0, 8.2 |
+| Regions offer their sums | 6.1, 5.9, 5.8 | 7.1, 6.2, 7.0 | 7.4, 8.6, 9.0 |
+| A reader has it | | | 9.3, 9.8, 10.2 |
+
+From the reservation to the receipt, the median site took 1.9 to 2.3 s, and the slowest 1% at least 5.1 to 5.7 s.
+
+| Round 2 until 90% have receipts: the median host; the highest | Computing | Stolen | A task waits for a core | For the disk | Sent, MB/s |
+| --- | --- | --- | --- | --- | --- |
+| Sites | 18; 37% | 0; 37% | 5; 25% | 1; 4% | 37; 41 |
+| Regions | 20; 63% | 2; 32% | 10; 43% | 1; 2% | 24; 118 |
+| National | 11; 25% | 1; 23% | 2; 6% | 0; 1% | 0; 6 |
+
+The machines mostly wait for the stragglers' links. The last in round 1 were stragglers that reserved a second late, on a slow site host. In rounds 2 and 3 they were stragglers whose leader was killed.
+
+| What still stands in the way | Measurement |
+| --- | --- |
+| `main.json` in 9 s: a failover delays its region's stragglers, and then its dropouts' timeout starts again. | Last seal at 8.5 to 9.0 s; then 1.2 to 2.0 s to a reader |
+| 500 sites in half of the time: every byte passes one leader, whose host is 80% busy, and one pair of replicas remains after a kill. | 150 to 185 MB/s, where plain TCP brings in 375 to 480 |
+| 65 s behind 16 Mbit/s | The downloads alone need 73 s. |
+| `overload.json` in 30 s | [300,000 block writes a round, and 34.5 s without a disk](slow-is-not-dead.md) |
+| No release lost to overload | Shown for one region. The 6,100 sites were not run again, and [probes understate a fast region](../rounds/upload-admission.md#on-real-hosts-probes-understate-a-fast-region). |
+
+Spreading the uploads over the replicas was not built. With plain TCP it gains up to 5 times without a failure, and nothing after one, which is the round that counts.

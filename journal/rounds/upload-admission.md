@@ -51,3 +51,17 @@ A region reports how many sites fit, and the national lease counts no more. The 
 - The floor counts all sites that have checked in. If it does not fit, every round is refused, at no cost.
 - Summaries have no admission. By the code, the national tier seals when `grace` ends even if a summary is still arriving, and that region's releases are lost. Five copies of 7 MB need 1.6 Mbit/s under the default `grace`.
   Admission ends the uploads at about 15/16 of the deadline, which leaves summaries slightly more time.
+
+## On real hosts, probes understate a fast region
+
+`overloaded-region.json` ran on 3 regional hosts of 4 cores: 500 sites, a deadline of 15 s and a floor of 100. The fluid model has no cost for each probe, and did not predict this.
+
+| Code, one run of 3 rounds each | Measured rate, MB/s | Result |
+| --- | --- | --- |
+| 0.5.0 | About 140, from its receipts | Saved with 320 sites, and 180 wasted releases in each round |
+| `fb3200db` | 40 to 50 | Refused, since 37 to 78 sites seemed to fit. Nobody paid. |
+| With probes of 2 MiB above 20 MB/s (not kept) | 37 to 54 | The same |
+| And with messages of 256 KiB instead of 16 (not kept) | Not read | Refused after up to 21 s, with twice the regional CPU time |
+
+**This is a regression that remains.** No budget is lost, but the round would have been saved. Under the default deadline, a region at that rate would need a share of over 40 GB of the floor.
+Probes take the trial upload's path, which has no pooled buffers and no direct copies; that this is the cause is a guess. The next attempt should send them through `Upload`'s path, or let a few sites pay while the estimate is within a factor of 3 of the floor.
