@@ -20,7 +20,7 @@ Three model testers of 0.5.0 found 15 further bugs. Twelve are fixed; the three 
 
 ## Do next
 
-1. The understated rate, and testers for the busy region: admission, download turns, direct copies, the CPU comparison and the longer timeouts. None has had one, nor have the fixes for emptied key holders, lost ledgers, lost files and whole-group restarts. Find why a national replica exited under overload.
+1. The understated rate, and testers for the busy region: admission, download turns, direct copies, the CPU comparison and the longer timeouts. None has had one, nor have the fixes for emptied key holders, lost ledgers, lost files and whole-group restarts. Find why a national replica exited under overload, and why [a region's first probes carried nothing](rounds/failed-probes-delayed-a-round.md).
 2. Tasks that share one sequence of rounds, fixed timeouts, and the causes that `status` names. Each has a case in `EXPECTED_TO_FAIL` of `testing/regression/run_cases.py`, or a row in the known issues.
 3. The coverage of intervals, the hospital unit's oscillation, and `RiskCalibrationTest`'s epsilon.
 4. The required figures of a long history, and a faster national recovery: it fetched 55 files a second, or an estimated 2.7 hours for five years.

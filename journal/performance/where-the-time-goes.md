@@ -167,7 +167,7 @@ On the first set, a region of 500 sends those 2,475 MB. It took 25.4 s, and 29.1
 
 ## After it, at `fb3200db`
 
-[Performance](../../docs/performance.md#the-main-job) has the runs, on another 95 hosts. The 15 rounds took 8.0 to 10.2 s, or 1.1 to 1.4 times the limit. 0.5.0 was as fast on these hosts, or up to 0.5 s a round faster, with 11% less regional CPU time.
+[Performance](../../docs/performance.md#the-main-job) has the runs, on another 95 hosts. The 15 rounds took 8.0 to 10.2 s, or 1.1 to 1.4 times the limit. On these hosts 0.5.0 was about 0.5 s a round faster, with 11% less regional CPU time.
 The gain is in the bad case: with a starved leader, 9.0 to 9.3 s instead of 11.0 to 12.9. The leadership moved just after each opening.
 
 | Phase, s from the opening, rounds 1 to 3 of 15 | Half | 90% | Last |
@@ -191,7 +191,7 @@ The machines mostly wait for the stragglers' links. The last in round 1 were str
 | What still stands in the way | Measurement |
 | --- | --- |
 | `main.json` in 9 s: a failover delays its region's stragglers, and then its dropouts' timeout starts again. | Last seal at 8.5 to 9.0 s; then 1.2 to 2.0 s to a reader |
-| 500 sites in half of the time: every byte passes one leader, whose host is 80% busy, and one pair of replicas remains after a kill. | 150 to 185 MB/s, where plain TCP brings in 375 to 480 |
+| 500 sites in half of the time: every byte passes one leader, whose host is 80% busy, and one pair of replicas remains after a kill. | 150 to 185 MB/s, where plain TCP brings in 375 to 480. The final runs show no gain with a failover. |
 | 65 s behind 16 Mbit/s | The downloads alone need 73 s. |
 | `overload.json` in 30 s | [300,000 block writes a round, and 34.5 s without a disk](slow-is-not-dead.md) |
 | No release lost to overload | Shown for one region. The 6,100 sites were not run again, and [probes understate a fast region](../rounds/upload-admission.md#on-real-hosts-probes-understate-a-fast-region). |

@@ -299,8 +299,11 @@ public final class AdmissionPolicy {
     }
     int uploadCount =
         Math.min(meter.uploadLimit(), demand.admittedCount + demand.waitingIds.size());
+    // The interval doubles, so that one failed series does not delay the round by minutes.
     Duration retryInterval =
-        Comparators.max(PROBE_DURATION.multipliedBy(2), inputs.deadline().dividedBy(16));
+        Comparators.max(
+            PROBE_DURATION.multipliedBy(2),
+            Comparators.min(inputs.age().dividedBy(2), inputs.deadline().dividedBy(16)));
     boolean isOutdated =
         (demand.admittedCount == 0 || rate < meter.peakRate() / 2)
             && demand.admittedCount < UploadMeter.MIN_UPLOAD_COUNT

@@ -58,6 +58,19 @@ class AdmissionPolicyTest {
     assertThat(region.probeBytes).isLessThan(0.05 * 70 * MAIN_PAYLOAD);
   }
 
+  @ParameterizedTest
+  @CsvSource({"5", "10", "20"})
+  void failedFirstProbesDelayTheGrantsInProportion(double outageSeconds) {
+    var region = new FluidRegion(500, MAIN_PAYLOAD, FAST_LINK, 160e6, 1080);
+    region.floor = 334;
+    region.linkRate = time -> time < outageSeconds ? 0 : 160e6;
+
+    region.runRound();
+
+    assertThat(region.count(site -> site.grantTime < 2 * outageSeconds + 5)).isPositive();
+    assertThat(region.countAccepted()).isEqualTo(500);
+  }
+
   @Test
   void congestedRegionIsFilledAndTellsTheOthersTheCause() {
     var region = new FluidRegion(200, SMALL_PAYLOAD, FAST_LINK, 2e6, 60);
@@ -197,7 +210,6 @@ class AdmissionPolicyTest {
           .as("the used capacity for seed=%d", seed)
           .isGreaterThan(0.5);
     }
-    System.out.println("RESULT " + lostCount + " of " + paidCount); // DEBUG
     assertThat(lostCount).isLessThan(paidCount / 1000);
   }
 
